@@ -1301,7 +1301,9 @@ type GetServiceResponse struct {
 	Service       *Service               `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Goal          *GoalView              `protobuf:"bytes,2,opt,name=goal,proto3" json:"goal,omitempty"`
 	ActiveRollout string                 `protobuf:"bytes,3,opt,name=active_rollout,json=activeRollout,proto3" json:"active_rollout,omitempty"`
-	FrozenBecause string                 `protobuf:"bytes,4,opt,name=frozen_because,json=frozenBecause,proto3" json:"frozen_because,omitempty"`
+	// Set from the order until the restart has ended.
+	Restart       *Restart `protobuf:"bytes,10800,opt,name=restart,proto3" json:"restart,omitempty"`
+	FrozenBecause string   `protobuf:"bytes,4,opt,name=frozen_because,json=frozenBecause,proto3" json:"frozen_because,omitempty"`
 	// The id of that freeze, which a thaw must name.
 	Freeze string `protobuf:"bytes,8200,opt,name=freeze,proto3" json:"freeze,omitempty"`
 	// The newest commit known.
@@ -1395,6 +1397,13 @@ func (x *GetServiceResponse) GetActiveRollout() string {
 		return x.ActiveRollout
 	}
 	return ""
+}
+
+func (x *GetServiceResponse) GetRestart() *Restart {
+	if x != nil {
+		return x.Restart
+	}
+	return nil
 }
 
 func (x *GetServiceResponse) GetFrozenBecause() string {
@@ -5861,6 +5870,8 @@ type AuditRecord struct {
 	At    *Stamp                 `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
 	By    string                 `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
 	What  string                 `protobuf:"bytes,3,opt,name=what,proto3" json:"what,omitempty"`
+	// The service that the order was about, if it was about one. Version 0.4.0 did not say.
+	Service string `protobuf:"bytes,10800,opt,name=service,proto3" json:"service,omitempty"`
 	// Set if it stands for this many older orders of the same name, which are no longer kept.
 	Dropped       uint32 `protobuf:"varint,580,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -5914,6 +5925,13 @@ func (x *AuditRecord) GetBy() string {
 func (x *AuditRecord) GetWhat() string {
 	if x != nil {
 		return x.What
+	}
+	return ""
+}
+
+func (x *AuditRecord) GetService() string {
+	if x != nil {
+		return x.Service
 	}
 	return ""
 }
@@ -6937,6 +6955,8 @@ type ServiceStatus struct {
 	Freeze        string `protobuf:"bytes,8200,opt,name=freeze,proto3" json:"freeze,omitempty"`
 	Pause         string `protobuf:"bytes,8201,opt,name=pause,proto3" json:"pause,omitempty"`
 	QueuedCommits uint32 `protobuf:"varint,10,opt,name=queued_commits,json=queuedCommits,proto3" json:"queued_commits,omitempty"`
+	// As in GetServiceResponse.
+	Restart *Restart `protobuf:"bytes,10800,opt,name=restart,proto3" json:"restart,omitempty"`
 	// The build that the counts are about: the running rollout's, or else the stable one.
 	Build   string          `protobuf:"bytes,11,opt,name=build,proto3" json:"build,omitempty"`
 	Counts  *Counts         `protobuf:"bytes,12,opt,name=counts,proto3" json:"counts,omitempty"`
@@ -7133,6 +7153,13 @@ func (x *ServiceStatus) GetQueuedCommits() uint32 {
 		return x.QueuedCommits
 	}
 	return 0
+}
+
+func (x *ServiceStatus) GetRestart() *Restart {
+	if x != nil {
+		return x.Restart
+	}
+	return nil
 }
 
 func (x *ServiceStatus) GetBuild() string {
@@ -10177,7 +10204,7 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\ffleetwave.v1\x1a\x11commitstate.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\vfleet.proto\"\x06\n" +
+	"\rcontrol.proto\x12\ffleetwave.v1\x1a\x11commitstate.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\fevents.proto\x1a\vfleet.proto\x1a\rrestart.proto\"\x06\n" +
 	"\x04Done\"\xde\x02\n" +
 	"\x13ApplyServiceRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
@@ -10261,11 +10288,12 @@ const file_control_proto_rawDesc = "" +
 	"\x11GetServiceRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1f\n" +
 	"\vwith_branch\x18\x02 \x01(\bR\n" +
-	"withBranch\"\xd6\b\n" +
+	"withBranch\"\x88\t\n" +
 	"\x12GetServiceResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12*\n" +
 	"\x04goal\x18\x02 \x01(\v2\x16.fleetwave.v1.GoalViewR\x04goal\x12%\n" +
-	"\x0eactive_rollout\x18\x03 \x01(\tR\ractiveRollout\x12%\n" +
+	"\x0eactive_rollout\x18\x03 \x01(\tR\ractiveRollout\x120\n" +
+	"\arestart\x18\xb0T \x01(\v2\x15.fleetwave.v1.RestartR\arestart\x12%\n" +
 	"\x0efrozen_because\x18\x04 \x01(\tR\rfrozenBecause\x12\x17\n" +
 	"\x06freeze\x18\x88@ \x01(\tR\x06freeze\x12\x12\n" +
 	"\x04head\x18\x05 \x01(\tR\x04head\x12\x1d\n" +
@@ -10673,11 +10701,12 @@ const file_control_proto_rawDesc = "" +
 	"\x11ListAuditResponse\x123\n" +
 	"\arecords\x18\x01 \x03(\v2\x19.fleetwave.v1.AuditRecordR\arecords\x12\x15\n" +
 	"\x05older\x18\xd4/ \x01(\rR\x05older\x12'\n" +
-	"\x0fnext_page_token\x18\xd5/ \x01(\tR\rnextPageToken\"q\n" +
+	"\x0fnext_page_token\x18\xd5/ \x01(\tR\rnextPageToken\"\x8c\x01\n" +
 	"\vAuditRecord\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x12\n" +
 	"\x04what\x18\x03 \x01(\tR\x04what\x12\x19\n" +
+	"\aservice\x18\xb0T \x01(\tR\aservice\x12\x19\n" +
 	"\adropped\x18\xc4\x04 \x01(\rR\adropped\"\x11\n" +
 	"\x0fDescribeRequest\"\xfc\f\n" +
 	"\x10DescribeResponse\x12\x12\n" +
@@ -10784,7 +10813,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\x9d\x13\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xcf\x13\n" +
 	"\rServiceStatus\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -10801,7 +10830,8 @@ const file_control_proto_rawDesc = "" +
 	"\x06freeze\x18\x88@ \x01(\tR\x06freeze\x12\x15\n" +
 	"\x05pause\x18\x89@ \x01(\tR\x05pause\x12%\n" +
 	"\x0equeued_commits\x18\n" +
-	" \x01(\rR\rqueuedCommits\x12\x14\n" +
+	" \x01(\rR\rqueuedCommits\x120\n" +
+	"\arestart\x18\xb0T \x01(\v2\x15.fleetwave.v1.RestartR\arestart\x12\x14\n" +
 	"\x05build\x18\v \x01(\tR\x05build\x12,\n" +
 	"\x06counts\x18\f \x01(\v2\x14.fleetwave.v1.CountsR\x06counts\x124\n" +
 	"\aregions\x18\r \x03(\v2\x1a.fleetwave.v1.RegionStatusR\aregions\x12&\n" +
@@ -11106,7 +11136,7 @@ const file_control_proto_rawDesc = "" +
 	"\x16BOTTLENECK_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fBOTTLENECK_DISK\x10\x01\x12\x13\n" +
 	"\x0fBOTTLENECK_LINK\x10\x02\x12\x18\n" +
-	"\x14BOTTLENECK_PROCESSOR\x10\x032\xcd\x1d\n" +
+	"\x14BOTTLENECK_PROCESSOR\x10\x032\xe6\x1e\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -11129,7 +11159,8 @@ const file_control_proto_rawDesc = "" +
 	"FindTarget\x12\x1f.fleetwave.v1.FindTargetRequest\x1a .fleetwave.v1.FindTargetResponse\x12@\n" +
 	"\bRollback\x12\x1d.fleetwave.v1.RollbackRequest\x1a\x15.fleetwave.v1.Rollout\x12;\n" +
 	"\aLiftBar\x12\x1c.fleetwave.v1.LiftBarRequest\x1a\x12.fleetwave.v1.Done\x12:\n" +
-	"\x05Steer\x12\x1a.fleetwave.v1.SteerRequest\x1a\x15.fleetwave.v1.Rollout\x12>\n" +
+	"\x05Steer\x12\x1a.fleetwave.v1.SteerRequest\x1a\x15.fleetwave.v1.Rollout\x12F\n" +
+	"\aRestart\x12\x1c.fleetwave.v1.RestartRequest\x1a\x1d.fleetwave.v1.RestartResponse\x12>\n" +
 	"\aApprove\x12\x1c.fleetwave.v1.ApproveRequest\x1a\x15.fleetwave.v1.Rollout\x12L\n" +
 	"\tGetCommit\x12\x1e.fleetwave.v1.GetCommitRequest\x1a\x1f.fleetwave.v1.GetCommitResponse\x12R\n" +
 	"\vListCommits\x12 .fleetwave.v1.ListCommitsRequest\x1a!.fleetwave.v1.ListCommitsResponse\x12[\n" +
@@ -11154,7 +11185,9 @@ const file_control_proto_rawDesc = "" +
 	"\tGetAccess\x12\x1e.fleetwave.v1.GetAccessRequest\x1a\x1f.fleetwave.v1.GetAccessResponse\x12?\n" +
 	"\tSetLimits\x12\x1e.fleetwave.v1.SetLimitsRequest\x1a\x12.fleetwave.v1.Done\x12G\n" +
 	"\rFinishUpgrade\x12\".fleetwave.v1.FinishUpgradeRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
-	"\tListAudit\x12\x1e.fleetwave.v1.ListAuditRequest\x1a\x1f.fleetwave.v1.ListAuditResponse\x12L\n" +
+	"\tListAudit\x12\x1e.fleetwave.v1.ListAuditRequest\x1a\x1f.fleetwave.v1.ListAuditResponse\x12O\n" +
+	"\n" +
+	"ListEvents\x12\x1f.fleetwave.v1.ListEventsRequest\x1a .fleetwave.v1.ListEventsResponse\x12L\n" +
 	"\tGetKeyUse\x12\x1e.fleetwave.v1.GetKeyUseRequest\x1a\x1f.fleetwave.v1.GetKeyUseResponse\x12M\n" +
 	"\x10ChangeController\x12%.fleetwave.v1.ChangeControllerRequest\x1a\x12.fleetwave.v1.Done\x12=\n" +
 	"\bHandOver\x12\x1d.fleetwave.v1.HandOverRequest\x1a\x12.fleetwave.v1.Done\x12A\n" +
@@ -11340,31 +11373,36 @@ var file_control_proto_goTypes = []any{
 	nil,                                 // 131: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
 	(*Service)(nil),                     // 132: fleetwave.v1.Service
 	(*Stamp)(nil),                       // 133: fleetwave.v1.Stamp
-	(*Release)(nil),                     // 134: fleetwave.v1.Release
-	(*Selector)(nil),                    // 135: fleetwave.v1.Selector
-	(*Stage)(nil),                       // 136: fleetwave.v1.Stage
-	(*Tree)(nil),                        // 137: fleetwave.v1.Tree
-	(*Signed)(nil),                      // 138: fleetwave.v1.Signed
-	(*Node)(nil),                        // 139: fleetwave.v1.Node
-	(*Policy)(nil),                      // 140: fleetwave.v1.Policy
-	(*Rollout)(nil),                     // 141: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 142: fleetwave.v1.Commit
-	(CommitState_Reason)(0),             // 143: fleetwave.v1.CommitState.Reason
-	(*CanaryRun)(nil),                   // 144: fleetwave.v1.CanaryRun
-	(Role)(0),                           // 145: fleetwave.v1.Role
-	(*Limits)(nil),                      // 146: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 147: fleetwave.v1.Incident
-	(*PinStatus)(nil),                   // 148: fleetwave.v1.PinStatus
-	(*Proposal)(nil),                    // 149: fleetwave.v1.Proposal
-	(*ListEndpointsRequest)(nil),        // 150: fleetwave.v1.ListEndpointsRequest
-	(*SetAccessRequest)(nil),            // 151: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 152: fleetwave.v1.GetAccessRequest
-	(*ListProvidersRequest)(nil),        // 153: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 154: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 155: fleetwave.v1.Build
-	(*ListEndpointsResponse)(nil),       // 156: fleetwave.v1.ListEndpointsResponse
-	(*GetAccessResponse)(nil),           // 157: fleetwave.v1.GetAccessResponse
-	(*ListProvidersResponse)(nil),       // 158: fleetwave.v1.ListProvidersResponse
+	(*Restart)(nil),                     // 134: fleetwave.v1.Restart
+	(*Release)(nil),                     // 135: fleetwave.v1.Release
+	(*Selector)(nil),                    // 136: fleetwave.v1.Selector
+	(*Stage)(nil),                       // 137: fleetwave.v1.Stage
+	(*Tree)(nil),                        // 138: fleetwave.v1.Tree
+	(*Signed)(nil),                      // 139: fleetwave.v1.Signed
+	(*Node)(nil),                        // 140: fleetwave.v1.Node
+	(*Policy)(nil),                      // 141: fleetwave.v1.Policy
+	(*Rollout)(nil),                     // 142: fleetwave.v1.Rollout
+	(*Commit)(nil),                      // 143: fleetwave.v1.Commit
+	(CommitState_Reason)(0),             // 144: fleetwave.v1.CommitState.Reason
+	(*CanaryRun)(nil),                   // 145: fleetwave.v1.CanaryRun
+	(Role)(0),                           // 146: fleetwave.v1.Role
+	(*Limits)(nil),                      // 147: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 148: fleetwave.v1.Incident
+	(*PinStatus)(nil),                   // 149: fleetwave.v1.PinStatus
+	(*Proposal)(nil),                    // 150: fleetwave.v1.Proposal
+	(*RestartRequest)(nil),              // 151: fleetwave.v1.RestartRequest
+	(*ListEndpointsRequest)(nil),        // 152: fleetwave.v1.ListEndpointsRequest
+	(*SetAccessRequest)(nil),            // 153: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 154: fleetwave.v1.GetAccessRequest
+	(*ListEventsRequest)(nil),           // 155: fleetwave.v1.ListEventsRequest
+	(*ListProvidersRequest)(nil),        // 156: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 157: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 158: fleetwave.v1.Build
+	(*RestartResponse)(nil),             // 159: fleetwave.v1.RestartResponse
+	(*ListEndpointsResponse)(nil),       // 160: fleetwave.v1.ListEndpointsResponse
+	(*GetAccessResponse)(nil),           // 161: fleetwave.v1.GetAccessResponse
+	(*ListEventsResponse)(nil),          // 162: fleetwave.v1.ListEventsResponse
+	(*ListProvidersResponse)(nil),       // 163: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
 	132, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
@@ -11375,281 +11413,287 @@ var file_control_proto_depIdxs = []int32{
 	120, // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
 	132, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
 	21,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
-	22,  // 8: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	93,  // 9: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
-	20,  // 10: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
-	113, // 11: fleetwave.v1.GetServiceResponse.held:type_name -> fleetwave.v1.Change
-	134, // 12: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
-	51,  // 13: fleetwave.v1.GetServiceResponse.hotfixes:type_name -> fleetwave.v1.Hotfix
-	51,  // 14: fleetwave.v1.GetServiceResponse.hotfix_for_builders:type_name -> fleetwave.v1.Hotfix
-	135, // 15: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	134, // 16: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	134, // 17: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	134, // 18: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	136, // 19: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
-	19,  // 20: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	137, // 21: fleetwave.v1.RegisterBuildRequest.tree:type_name -> fleetwave.v1.Tree
-	138, // 22: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	139, // 23: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	140, // 24: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
-	141, // 25: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
-	38,  // 26: fleetwave.v1.FindTargetRequest.rollback:type_name -> fleetwave.v1.RollbackRequest
-	41,  // 27: fleetwave.v1.FindTargetRequest.steer:type_name -> fleetwave.v1.SteerRequest
-	39,  // 28: fleetwave.v1.FindTargetRequest.approve:type_name -> fleetwave.v1.ApproveRequest
-	17,  // 29: fleetwave.v1.FindTargetRequest.thaw:type_name -> fleetwave.v1.ServiceOrder
-	40,  // 30: fleetwave.v1.FindTargetRequest.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	37,  // 31: fleetwave.v1.FindTargetResponse.target:type_name -> fleetwave.v1.OrderTarget
-	1,   // 32: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	142, // 33: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	43,  // 34: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	142, // 35: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
-	44,  // 36: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	90,  // 37: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
-	90,  // 38: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
-	143, // 39: fleetwave.v1.GetCommitResponse.reason:type_name -> fleetwave.v1.CommitState.Reason
-	96,  // 40: fleetwave.v1.GetCommitResponse.shortage:type_name -> fleetwave.v1.Shortage
-	135, // 41: fleetwave.v1.PinRequest.hosts:type_name -> fleetwave.v1.Selector
-	135, // 42: fleetwave.v1.UnpinRequest.hosts:type_name -> fleetwave.v1.Selector
-	133, // 43: fleetwave.v1.Hotfix.ordered:type_name -> fleetwave.v1.Stamp
-	142, // 44: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	55,  // 45: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
-	144, // 46: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
-	135, // 47: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	61,  // 48: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	139, // 49: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	62,  // 50: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
-	2,   // 51: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	121, // 52: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	135, // 53: fleetwave.v1.ChangeNodeRequest.hosts:type_name -> fleetwave.v1.Selector
-	145, // 54: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	135, // 55: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	146, // 56: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	71,  // 57: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	133, // 58: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	139, // 59: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	122, // 60: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
-	123, // 61: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	124, // 62: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	125, // 63: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	126, // 64: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
-	127, // 65: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	3,   // 66: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	139, // 67: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	138, // 68: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
-	86,  // 69: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	133, // 70: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	141, // 71: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	98,  // 72: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	99,  // 73: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	101, // 74: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	22,  // 75: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	97,  // 76: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	95,  // 77: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	142, // 78: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	142, // 79: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	147, // 80: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	93,  // 81: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	87,  // 82: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
-	90,  // 83: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
-	90,  // 84: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
-	90,  // 85: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
-	90,  // 86: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
-	142, // 87: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
-	96,  // 88: fleetwave.v1.ServiceStatus.shortage:type_name -> fleetwave.v1.Shortage
-	91,  // 89: fleetwave.v1.ServiceStatus.absentees:type_name -> fleetwave.v1.Absentees
-	92,  // 90: fleetwave.v1.ServiceStatus.stragglers:type_name -> fleetwave.v1.Stragglers
-	148, // 91: fleetwave.v1.ServiceStatus.pins:type_name -> fleetwave.v1.PinStatus
-	90,  // 92: fleetwave.v1.ServiceStatus.drained:type_name -> fleetwave.v1.SomeHosts
-	90,  // 93: fleetwave.v1.ServiceStatus.awaiting_drain:type_name -> fleetwave.v1.SomeHosts
-	90,  // 94: fleetwave.v1.ServiceStatus.needed_replicas:type_name -> fleetwave.v1.SomeHosts
-	90,  // 95: fleetwave.v1.ServiceStatus.drain_waits_for:type_name -> fleetwave.v1.SomeHosts
-	50,  // 96: fleetwave.v1.ServiceStatus.hotfixes:type_name -> fleetwave.v1.HotfixStatus
-	90,  // 97: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	90,  // 98: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	90,  // 99: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	89,  // 100: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
-	88,  // 101: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
-	90,  // 102: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
-	90,  // 103: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
-	90,  // 104: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
-	90,  // 105: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
-	90,  // 106: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
-	90,  // 107: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
-	135, // 108: fleetwave.v1.Absentees.selector:type_name -> fleetwave.v1.Selector
-	90,  // 109: fleetwave.v1.Stragglers.hosts:type_name -> fleetwave.v1.SomeHosts
-	0,   // 110: fleetwave.v1.Stragglers.bottleneck:type_name -> fleetwave.v1.Bottleneck
-	94,  // 111: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	133, // 112: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	144, // 113: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	98,  // 114: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	101, // 115: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	100, // 116: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	98,  // 117: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	0,   // 118: fleetwave.v1.Flow.waits_for:type_name -> fleetwave.v1.Bottleneck
-	139, // 119: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	138, // 120: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	142, // 121: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	128, // 122: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	129, // 123: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	130, // 124: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	131, // 125: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	132, // 126: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	142, // 127: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	113, // 128: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	113, // 129: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	137, // 130: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
-	110, // 131: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	132, // 132: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	113, // 133: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	149, // 134: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	149, // 135: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	111, // 136: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	111, // 137: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	5,   // 138: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	17,  // 139: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	18,  // 140: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	23,  // 141: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	17,  // 142: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	17,  // 143: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	9,   // 144: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	12,  // 145: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	14,  // 146: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	25,  // 147: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	28,  // 148: fleetwave.v1.Control.GetStoresToAvoid:input_type -> fleetwave.v1.GetStoresToAvoidRequest
-	30,  // 149: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	31,  // 150: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	32,  // 151: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	33,  // 152: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	35,  // 153: fleetwave.v1.Control.FindTarget:input_type -> fleetwave.v1.FindTargetRequest
-	38,  // 154: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	40,  // 155: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	41,  // 156: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	39,  // 157: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	42,  // 158: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	54,  // 159: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	57,  // 160: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	53,  // 161: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	46,  // 162: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
-	46,  // 163: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
-	46,  // 164: fleetwave.v1.Control.AcceptTip:input_type -> fleetwave.v1.CommitOrder
-	47,  // 165: fleetwave.v1.Control.Pin:input_type -> fleetwave.v1.PinRequest
-	48,  // 166: fleetwave.v1.Control.Unpin:input_type -> fleetwave.v1.UnpinRequest
-	49,  // 167: fleetwave.v1.Control.Hotfix:input_type -> fleetwave.v1.HotfixRequest
-	45,  // 168: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	59,  // 169: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	150, // 170: fleetwave.v1.Control.ListEndpoints:input_type -> fleetwave.v1.ListEndpointsRequest
-	63,  // 171: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	65,  // 172: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	64,  // 173: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	151, // 174: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	152, // 175: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	68,  // 176: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	67,  // 177: fleetwave.v1.Control.FinishUpgrade:input_type -> fleetwave.v1.FinishUpgradeRequest
-	69,  // 178: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	7,   // 179: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
-	75,  // 180: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	77,  // 181: fleetwave.v1.Control.HandOver:input_type -> fleetwave.v1.HandOverRequest
-	78,  // 182: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	76,  // 183: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	76,  // 184: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	80,  // 185: fleetwave.v1.Control.SetRecoveryKey:input_type -> fleetwave.v1.SetRecoveryKeyRequest
-	72,  // 186: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	74,  // 187: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	79,  // 188: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	81,  // 189: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
-	83,  // 190: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	84,  // 191: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	84,  // 192: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	102, // 193: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	153, // 194: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	154, // 195: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	105, // 196: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	108, // 197: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	15,  // 198: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	107, // 199: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	103, // 200: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
-	109, // 201: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	110, // 202: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	117, // 203: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	119, // 204: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	114, // 205: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	116, // 206: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	52,  // 207: fleetwave.v1.Building.ReportHotfix:input_type -> fleetwave.v1.HotfixReport
-	6,   // 208: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	4,   // 209: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	19,  // 210: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	24,  // 211: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	4,   // 212: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	4,   // 213: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	10,  // 214: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	13,  // 215: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	4,   // 216: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	26,  // 217: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	29,  // 218: fleetwave.v1.Control.GetStoresToAvoid:output_type -> fleetwave.v1.GetStoresToAvoidResponse
-	155, // 219: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	141, // 220: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	141, // 221: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	34,  // 222: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	36,  // 223: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
-	141, // 224: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	4,   // 225: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	141, // 226: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	141, // 227: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	43,  // 228: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	56,  // 229: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	58,  // 230: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	4,   // 231: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	4,   // 232: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
-	4,   // 233: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
-	4,   // 234: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
-	4,   // 235: fleetwave.v1.Control.Pin:output_type -> fleetwave.v1.Done
-	4,   // 236: fleetwave.v1.Control.Unpin:output_type -> fleetwave.v1.Done
-	4,   // 237: fleetwave.v1.Control.Hotfix:output_type -> fleetwave.v1.Done
-	4,   // 238: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	60,  // 239: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	156, // 240: fleetwave.v1.Control.ListEndpoints:output_type -> fleetwave.v1.ListEndpointsResponse
-	139, // 241: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	66,  // 242: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	4,   // 243: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	4,   // 244: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	157, // 245: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	4,   // 246: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	4,   // 247: fleetwave.v1.Control.FinishUpgrade:output_type -> fleetwave.v1.Done
-	70,  // 248: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	8,   // 249: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
-	4,   // 250: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	4,   // 251: fleetwave.v1.Control.HandOver:output_type -> fleetwave.v1.Done
-	79,  // 252: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	4,   // 253: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	4,   // 254: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	4,   // 255: fleetwave.v1.Control.SetRecoveryKey:output_type -> fleetwave.v1.Done
-	73,  // 256: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	4,   // 257: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	82,  // 258: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	19,  // 259: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
-	4,   // 260: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	85,  // 261: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	85,  // 262: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	106, // 263: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	158, // 264: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	106, // 265: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	106, // 266: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	138, // 267: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	16,  // 268: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	4,   // 269: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	104, // 270: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
-	4,   // 271: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	112, // 272: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	118, // 273: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	4,   // 274: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	115, // 275: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	4,   // 276: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	4,   // 277: fleetwave.v1.Building.ReportHotfix:output_type -> fleetwave.v1.Done
-	208, // [208:278] is the sub-list for method output_type
-	138, // [138:208] is the sub-list for method input_type
-	138, // [138:138] is the sub-list for extension type_name
-	138, // [138:138] is the sub-list for extension extendee
-	0,   // [0:138] is the sub-list for field type_name
+	134, // 8: fleetwave.v1.GetServiceResponse.restart:type_name -> fleetwave.v1.Restart
+	22,  // 9: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	93,  // 10: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
+	20,  // 11: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
+	113, // 12: fleetwave.v1.GetServiceResponse.held:type_name -> fleetwave.v1.Change
+	135, // 13: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
+	51,  // 14: fleetwave.v1.GetServiceResponse.hotfixes:type_name -> fleetwave.v1.Hotfix
+	51,  // 15: fleetwave.v1.GetServiceResponse.hotfix_for_builders:type_name -> fleetwave.v1.Hotfix
+	136, // 16: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	135, // 17: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	135, // 18: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	135, // 19: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	137, // 20: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	19,  // 21: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
+	138, // 22: fleetwave.v1.RegisterBuildRequest.tree:type_name -> fleetwave.v1.Tree
+	139, // 23: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	140, // 24: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	141, // 25: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
+	142, // 26: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	38,  // 27: fleetwave.v1.FindTargetRequest.rollback:type_name -> fleetwave.v1.RollbackRequest
+	41,  // 28: fleetwave.v1.FindTargetRequest.steer:type_name -> fleetwave.v1.SteerRequest
+	39,  // 29: fleetwave.v1.FindTargetRequest.approve:type_name -> fleetwave.v1.ApproveRequest
+	17,  // 30: fleetwave.v1.FindTargetRequest.thaw:type_name -> fleetwave.v1.ServiceOrder
+	40,  // 31: fleetwave.v1.FindTargetRequest.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	37,  // 32: fleetwave.v1.FindTargetResponse.target:type_name -> fleetwave.v1.OrderTarget
+	1,   // 33: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
+	143, // 34: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	43,  // 35: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
+	143, // 36: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	44,  // 37: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
+	90,  // 38: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
+	90,  // 39: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
+	144, // 40: fleetwave.v1.GetCommitResponse.reason:type_name -> fleetwave.v1.CommitState.Reason
+	96,  // 41: fleetwave.v1.GetCommitResponse.shortage:type_name -> fleetwave.v1.Shortage
+	136, // 42: fleetwave.v1.PinRequest.hosts:type_name -> fleetwave.v1.Selector
+	136, // 43: fleetwave.v1.UnpinRequest.hosts:type_name -> fleetwave.v1.Selector
+	133, // 44: fleetwave.v1.Hotfix.ordered:type_name -> fleetwave.v1.Stamp
+	143, // 45: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	55,  // 46: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
+	145, // 47: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	136, // 48: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	61,  // 49: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	140, // 50: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	62,  // 51: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	2,   // 52: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
+	121, // 53: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	136, // 54: fleetwave.v1.ChangeNodeRequest.hosts:type_name -> fleetwave.v1.Selector
+	146, // 55: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	136, // 56: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	147, // 57: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	71,  // 58: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	133, // 59: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	140, // 60: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	122, // 61: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
+	123, // 62: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	124, // 63: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	125, // 64: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	126, // 65: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
+	127, // 66: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	3,   // 67: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	140, // 68: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	139, // 69: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
+	86,  // 70: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	133, // 71: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	142, // 72: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	134, // 73: fleetwave.v1.ServiceStatus.restart:type_name -> fleetwave.v1.Restart
+	98,  // 74: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	99,  // 75: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	101, // 76: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	22,  // 77: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	97,  // 78: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	95,  // 79: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	143, // 80: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	143, // 81: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	148, // 82: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	93,  // 83: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	87,  // 84: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
+	90,  // 85: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
+	90,  // 86: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
+	90,  // 87: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
+	90,  // 88: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
+	143, // 89: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
+	96,  // 90: fleetwave.v1.ServiceStatus.shortage:type_name -> fleetwave.v1.Shortage
+	91,  // 91: fleetwave.v1.ServiceStatus.absentees:type_name -> fleetwave.v1.Absentees
+	92,  // 92: fleetwave.v1.ServiceStatus.stragglers:type_name -> fleetwave.v1.Stragglers
+	149, // 93: fleetwave.v1.ServiceStatus.pins:type_name -> fleetwave.v1.PinStatus
+	90,  // 94: fleetwave.v1.ServiceStatus.drained:type_name -> fleetwave.v1.SomeHosts
+	90,  // 95: fleetwave.v1.ServiceStatus.awaiting_drain:type_name -> fleetwave.v1.SomeHosts
+	90,  // 96: fleetwave.v1.ServiceStatus.needed_replicas:type_name -> fleetwave.v1.SomeHosts
+	90,  // 97: fleetwave.v1.ServiceStatus.drain_waits_for:type_name -> fleetwave.v1.SomeHosts
+	50,  // 98: fleetwave.v1.ServiceStatus.hotfixes:type_name -> fleetwave.v1.HotfixStatus
+	90,  // 99: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	90,  // 100: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	90,  // 101: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	89,  // 102: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
+	88,  // 103: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
+	90,  // 104: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
+	90,  // 105: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
+	90,  // 106: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
+	90,  // 107: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
+	90,  // 108: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
+	90,  // 109: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
+	136, // 110: fleetwave.v1.Absentees.selector:type_name -> fleetwave.v1.Selector
+	90,  // 111: fleetwave.v1.Stragglers.hosts:type_name -> fleetwave.v1.SomeHosts
+	0,   // 112: fleetwave.v1.Stragglers.bottleneck:type_name -> fleetwave.v1.Bottleneck
+	94,  // 113: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	133, // 114: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	145, // 115: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	98,  // 116: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	101, // 117: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	100, // 118: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	98,  // 119: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	0,   // 120: fleetwave.v1.Flow.waits_for:type_name -> fleetwave.v1.Bottleneck
+	140, // 121: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	139, // 122: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	143, // 123: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	128, // 124: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	129, // 125: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	130, // 126: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	131, // 127: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	132, // 128: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	143, // 129: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	113, // 130: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	113, // 131: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	138, // 132: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
+	110, // 133: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	132, // 134: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	113, // 135: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	150, // 136: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	150, // 137: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	111, // 138: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	111, // 139: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	5,   // 140: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	17,  // 141: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	18,  // 142: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	23,  // 143: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	17,  // 144: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	17,  // 145: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	9,   // 146: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	12,  // 147: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	14,  // 148: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	25,  // 149: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	28,  // 150: fleetwave.v1.Control.GetStoresToAvoid:input_type -> fleetwave.v1.GetStoresToAvoidRequest
+	30,  // 151: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	31,  // 152: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	32,  // 153: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	33,  // 154: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	35,  // 155: fleetwave.v1.Control.FindTarget:input_type -> fleetwave.v1.FindTargetRequest
+	38,  // 156: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	40,  // 157: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	41,  // 158: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	151, // 159: fleetwave.v1.Control.Restart:input_type -> fleetwave.v1.RestartRequest
+	39,  // 160: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	42,  // 161: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	54,  // 162: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	57,  // 163: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	53,  // 164: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	46,  // 165: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
+	46,  // 166: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
+	46,  // 167: fleetwave.v1.Control.AcceptTip:input_type -> fleetwave.v1.CommitOrder
+	47,  // 168: fleetwave.v1.Control.Pin:input_type -> fleetwave.v1.PinRequest
+	48,  // 169: fleetwave.v1.Control.Unpin:input_type -> fleetwave.v1.UnpinRequest
+	49,  // 170: fleetwave.v1.Control.Hotfix:input_type -> fleetwave.v1.HotfixRequest
+	45,  // 171: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	59,  // 172: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	152, // 173: fleetwave.v1.Control.ListEndpoints:input_type -> fleetwave.v1.ListEndpointsRequest
+	63,  // 174: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	65,  // 175: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	64,  // 176: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	153, // 177: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	154, // 178: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	68,  // 179: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	67,  // 180: fleetwave.v1.Control.FinishUpgrade:input_type -> fleetwave.v1.FinishUpgradeRequest
+	69,  // 181: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	155, // 182: fleetwave.v1.Control.ListEvents:input_type -> fleetwave.v1.ListEventsRequest
+	7,   // 183: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
+	75,  // 184: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	77,  // 185: fleetwave.v1.Control.HandOver:input_type -> fleetwave.v1.HandOverRequest
+	78,  // 186: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	76,  // 187: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	76,  // 188: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	80,  // 189: fleetwave.v1.Control.SetRecoveryKey:input_type -> fleetwave.v1.SetRecoveryKeyRequest
+	72,  // 190: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	74,  // 191: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	79,  // 192: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	81,  // 193: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
+	83,  // 194: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	84,  // 195: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	84,  // 196: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	102, // 197: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	156, // 198: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	157, // 199: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	105, // 200: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	108, // 201: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	15,  // 202: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	107, // 203: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	103, // 204: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
+	109, // 205: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	110, // 206: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	117, // 207: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	119, // 208: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	114, // 209: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	116, // 210: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	52,  // 211: fleetwave.v1.Building.ReportHotfix:input_type -> fleetwave.v1.HotfixReport
+	6,   // 212: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	4,   // 213: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	19,  // 214: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	24,  // 215: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	4,   // 216: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	4,   // 217: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	10,  // 218: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	13,  // 219: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	4,   // 220: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	26,  // 221: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	29,  // 222: fleetwave.v1.Control.GetStoresToAvoid:output_type -> fleetwave.v1.GetStoresToAvoidResponse
+	158, // 223: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	142, // 224: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	142, // 225: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	34,  // 226: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	36,  // 227: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
+	142, // 228: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	4,   // 229: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	142, // 230: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	159, // 231: fleetwave.v1.Control.Restart:output_type -> fleetwave.v1.RestartResponse
+	142, // 232: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	43,  // 233: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	56,  // 234: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	58,  // 235: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	4,   // 236: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	4,   // 237: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
+	4,   // 238: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
+	4,   // 239: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
+	4,   // 240: fleetwave.v1.Control.Pin:output_type -> fleetwave.v1.Done
+	4,   // 241: fleetwave.v1.Control.Unpin:output_type -> fleetwave.v1.Done
+	4,   // 242: fleetwave.v1.Control.Hotfix:output_type -> fleetwave.v1.Done
+	4,   // 243: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	60,  // 244: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	160, // 245: fleetwave.v1.Control.ListEndpoints:output_type -> fleetwave.v1.ListEndpointsResponse
+	140, // 246: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	66,  // 247: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	4,   // 248: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	4,   // 249: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	161, // 250: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	4,   // 251: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	4,   // 252: fleetwave.v1.Control.FinishUpgrade:output_type -> fleetwave.v1.Done
+	70,  // 253: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	162, // 254: fleetwave.v1.Control.ListEvents:output_type -> fleetwave.v1.ListEventsResponse
+	8,   // 255: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
+	4,   // 256: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	4,   // 257: fleetwave.v1.Control.HandOver:output_type -> fleetwave.v1.Done
+	79,  // 258: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	4,   // 259: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	4,   // 260: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	4,   // 261: fleetwave.v1.Control.SetRecoveryKey:output_type -> fleetwave.v1.Done
+	73,  // 262: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	4,   // 263: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	82,  // 264: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	19,  // 265: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
+	4,   // 266: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	85,  // 267: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	85,  // 268: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	106, // 269: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	163, // 270: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	106, // 271: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	106, // 272: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	139, // 273: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	16,  // 274: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	4,   // 275: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	104, // 276: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
+	4,   // 277: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	112, // 278: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	118, // 279: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	4,   // 280: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	115, // 281: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	4,   // 282: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	4,   // 283: fleetwave.v1.Building.ReportHotfix:output_type -> fleetwave.v1.Done
+	212, // [212:284] is the sub-list for method output_type
+	140, // [140:212] is the sub-list for method input_type
+	140, // [140:140] is the sub-list for extension type_name
+	140, // [140:140] is the sub-list for extension extendee
+	0,   // [0:140] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -11660,7 +11704,9 @@ func file_control_proto_init() {
 	file_commitstate_proto_init()
 	file_access_proto_init()
 	file_shards_proto_init()
+	file_events_proto_init()
 	file_fleet_proto_init()
+	file_restart_proto_init()
 	file_control_proto_msgTypes[1].OneofWrappers = []any{}
 	file_control_proto_msgTypes[15].OneofWrappers = []any{}
 	file_control_proto_msgTypes[31].OneofWrappers = []any{

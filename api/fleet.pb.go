@@ -4340,6 +4340,10 @@ type Release struct {
 	// The rollout that introduced the release. Hosts count failures by rollout, so a second attempt starts with none.
 	Rollout string `protobuf:"bytes,5,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	Commit  string `protobuf:"bytes,6,opt,name=commit,proto3" json:"commit,omitempty"`
+	// Set for the copy of a stable release that a restart gives to hosts: the id and the rollout of that release. Once a host is no longer
+	// assigned the copy, a program of it counts as one of that release.
+	RestartOf        string `protobuf:"bytes,10800,opt,name=restart_of,json=restartOf,proto3" json:"restart_of,omitempty"`
+	RestartOfRollout string `protobuf:"bytes,10801,opt,name=restart_of_rollout,json=restartOfRollout,proto3" json:"restart_of_rollout,omitempty"`
 	// The revision of the service's settings that run comes from.
 	SettingsRevision uint32 `protobuf:"varint,90,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
 	// Counts a service's releases as they enter the first stage, and stays the same in the later ones.
@@ -4420,6 +4424,20 @@ func (x *Release) GetRollout() string {
 func (x *Release) GetCommit() string {
 	if x != nil {
 		return x.Commit
+	}
+	return ""
+}
+
+func (x *Release) GetRestartOf() string {
+	if x != nil {
+		return x.RestartOf
+	}
+	return ""
+}
+
+func (x *Release) GetRestartOfRollout() string {
+	if x != nil {
+		return x.RestartOfRollout
 	}
 	return ""
 }
@@ -5195,6 +5213,9 @@ type Rollout struct {
 	KeptRevisions []uint32 `protobuf:"varint,590,rep,packed,name=kept_revisions,json=keptRevisions,proto3" json:"kept_revisions,omitempty"`
 	// The leader started it, to bring new settings to the stable build.
 	SettingsOnly bool `protobuf:"varint,90,opt,name=settings_only,json=settingsOnly,proto3" json:"settings_only,omitempty"`
+	// For the rollout of a restart, which also has settings_only: the id of that restart, and its selector in words.
+	Restart         string `protobuf:"bytes,10800,opt,name=restart,proto3" json:"restart,omitempty"`
+	RestartSelector string `protobuf:"bytes,10801,opt,name=restart_selector,json=restartSelector,proto3" json:"restart_selector,omitempty"`
 	// Until the rollout ends: the members that are out of the count because they are canaries.
 	CanaryHosts []byte `protobuf:"bytes,100,opt,name=canary_hosts,json=canaryHosts,proto3" json:"canary_hosts,omitempty"`
 	// Until the rollout ends: the hosts that are out of the count by the rule ignore_silent.
@@ -5401,6 +5422,20 @@ func (x *Rollout) GetSettingsOnly() bool {
 		return x.SettingsOnly
 	}
 	return false
+}
+
+func (x *Rollout) GetRestart() string {
+	if x != nil {
+		return x.Restart
+	}
+	return ""
+}
+
+func (x *Rollout) GetRestartSelector() string {
+	if x != nil {
+		return x.RestartSelector
+	}
+	return ""
 }
 
 func (x *Rollout) GetCanaryHosts() []byte {
@@ -8312,7 +8347,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x15READINESS_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13READINESS_NOT_READY\x10\x01\x12\x13\n" +
 	"\x0fREADINESS_READY\x10\x02\x12\x15\n" +
-	"\x11READINESS_UNKNOWN\x10\x03\"\xa8\x02\n" +
+	"\x11READINESS_UNKNOWN\x10\x03\"\xf7\x02\n" +
 	"\aRelease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12#\n" +
@@ -8320,7 +8355,10 @@ const file_fleet_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x03R\tsizeBytes\x12\x18\n" +
 	"\arollout\x18\x05 \x01(\tR\arollout\x12\x16\n" +
-	"\x06commit\x18\x06 \x01(\tR\x06commit\x12+\n" +
+	"\x06commit\x18\x06 \x01(\tR\x06commit\x12\x1e\n" +
+	"\n" +
+	"restart_of\x18\xb0T \x01(\tR\trestartOf\x12-\n" +
+	"\x12restart_of_rollout\x18\xb1T \x01(\tR\x10restartOfRollout\x12+\n" +
 	"\x11settings_revision\x18Z \x01(\rR\x10settingsRevision\x12\x1b\n" +
 	"\bsequence\x18\xaa\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\awithout\x18\x14 \x03(\tR\awithout\x12\x1d\n" +
@@ -8399,7 +8437,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\bfallback\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\bfallback\"=\n" +
 	"\vPermitScope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
-	"\arelease\x18\x02 \x01(\tR\arelease\"\xba\t\n" +
+	"\arelease\x18\x02 \x01(\tR\arelease\"\x81\n" +
+	"\n" +
 	"\aRollout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12/\n" +
@@ -8427,7 +8466,9 @@ const file_fleet_proto_rawDesc = "" +
 	"\x11settings_withheld\x183 \x01(\bR\x10settingsWithheld\x12\x1c\n" +
 	"\trevisions\x184 \x03(\rR\trevisions\x12*\n" +
 	"\x0ekept_revisions\x18\xce\x04 \x03(\rB\x02\x18\x01R\rkeptRevisions\x12#\n" +
-	"\rsettings_only\x18Z \x01(\bR\fsettingsOnly\x12!\n" +
+	"\rsettings_only\x18Z \x01(\bR\fsettingsOnly\x12\x19\n" +
+	"\arestart\x18\xb0T \x01(\tR\arestart\x12*\n" +
+	"\x10restart_selector\x18\xb1T \x01(\tR\x0frestartSelector\x12!\n" +
 	"\fcanary_hosts\x18d \x01(\fR\vcanaryHosts\x12$\n" +
 	"\rignored_hosts\x18\xa0\x01 \x01(\fR\fignoredHosts\x12\x15\n" +
 	"\x05stage\x18\xaa\x01 \x01(\tR\x05stage\x12 \n" +

@@ -81,7 +81,7 @@ func (x Program_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Program_Phase.Descriptor instead.
 func (Program_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{16, 0}
+	return file_host_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type Program_Fault int32
@@ -137,7 +137,7 @@ func (x Program_Fault) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Program_Fault.Descriptor instead.
 func (Program_Fault) EnumDescriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{16, 1}
+	return file_host_proto_rawDescGZIP(), []int{19, 1}
 }
 
 type Record_Fallback int32
@@ -190,7 +190,7 @@ func (x Record_Fallback) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Record_Fallback.Descriptor instead.
 func (Record_Fallback) EnumDescriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{19, 0}
+	return file_host_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type GoalRequest struct {
@@ -505,6 +505,237 @@ func (x *ProgramLog) GetEnd() *LogPosition {
 	return nil
 }
 
+type SearchLogRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// A regular expression, in the syntax of RE2, that a line must contain a match of. Empty for all lines.
+	Pattern string `protobuf:"bytes,2,opt,name=pattern,proto3" json:"pattern,omitempty"`
+	// By the host's clock. Zero means no bound.
+	SinceUnixMs int64 `protobuf:"varint,3,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
+	UntilUnixMs int64 `protobuf:"varint,4,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"`
+	// If more lines match, the newest are given. Zero means 100.
+	MaxLines uint32 `protobuf:"varint,5,opt,name=max_lines,json=maxLines,proto3" json:"max_lines,omitempty"`
+	// If set, only the lines that were finished after this position, which an earlier answer gave.
+	After *LogPosition `protobuf:"bytes,6,opt,name=after,proto3" json:"after,omitempty"`
+	// The caller will ask again, so a last line that is not finished yet is left for then.
+	Following     bool `protobuf:"varint,7,opt,name=following,proto3" json:"following,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchLogRequest) Reset() {
+	*x = SearchLogRequest{}
+	mi := &file_host_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchLogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchLogRequest) ProtoMessage() {}
+
+func (x *SearchLogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchLogRequest.ProtoReflect.Descriptor instead.
+func (*SearchLogRequest) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SearchLogRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *SearchLogRequest) GetPattern() string {
+	if x != nil {
+		return x.Pattern
+	}
+	return ""
+}
+
+func (x *SearchLogRequest) GetSinceUnixMs() int64 {
+	if x != nil {
+		return x.SinceUnixMs
+	}
+	return 0
+}
+
+func (x *SearchLogRequest) GetUntilUnixMs() int64 {
+	if x != nil {
+		return x.UntilUnixMs
+	}
+	return 0
+}
+
+func (x *SearchLogRequest) GetMaxLines() uint32 {
+	if x != nil {
+		return x.MaxLines
+	}
+	return 0
+}
+
+func (x *SearchLogRequest) GetAfter() *LogPosition {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *SearchLogRequest) GetFollowing() bool {
+	if x != nil {
+		return x.Following
+	}
+	return false
+}
+
+type SearchLogResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first.
+	Lines []*LogLine   `protobuf:"bytes,1,rep,name=lines,proto3" json:"lines,omitempty"`
+	End   *LogPosition `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	// Older lines match too, and have been left out.
+	More bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	// Lines that may match have been left out, because their time is not known: version 0.4.0 kept none.
+	LacksTimes bool `protobuf:"varint,4,opt,name=lacks_times,json=lacksTimes,proto3" json:"lacks_times,omitempty"`
+	// Set if the log has been rotated since the time or the position that was asked for: the time of the oldest line that is left.
+	KeptSinceUnixMs int64 `protobuf:"varint,5,opt,name=kept_since_unix_ms,json=keptSinceUnixMs,proto3" json:"kept_since_unix_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SearchLogResponse) Reset() {
+	*x = SearchLogResponse{}
+	mi := &file_host_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchLogResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchLogResponse) ProtoMessage() {}
+
+func (x *SearchLogResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchLogResponse.ProtoReflect.Descriptor instead.
+func (*SearchLogResponse) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SearchLogResponse) GetLines() []*LogLine {
+	if x != nil {
+		return x.Lines
+	}
+	return nil
+}
+
+func (x *SearchLogResponse) GetEnd() *LogPosition {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *SearchLogResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *SearchLogResponse) GetLacksTimes() bool {
+	if x != nil {
+		return x.LacksTimes
+	}
+	return false
+}
+
+func (x *SearchLogResponse) GetKeptSinceUnixMs() int64 {
+	if x != nil {
+		return x.KeptSinceUnixMs
+	}
+	return 0
+}
+
+type LogLine struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When the line was begun, to a tenth of a second. Zero if that is not known.
+	UnixMs int64 `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// Without its end. A line of over 16 KiB is cut short.
+	Text          []byte `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogLine) Reset() {
+	*x = LogLine{}
+	mi := &file_host_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogLine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogLine) ProtoMessage() {}
+
+func (x *LogLine) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogLine.ProtoReflect.Descriptor instead.
+func (*LogLine) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LogLine) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *LogLine) GetText() []byte {
+	if x != nil {
+		return x.Text
+	}
+	return nil
+}
+
 // A supervisor answers every order with its state, so an empty order asks for just that.
 type SupervisorOrder struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -531,7 +762,7 @@ type SupervisorOrder struct {
 
 func (x *SupervisorOrder) Reset() {
 	*x = SupervisorOrder{}
-	mi := &file_host_proto_msgTypes[6]
+	mi := &file_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +774,7 @@ func (x *SupervisorOrder) String() string {
 func (*SupervisorOrder) ProtoMessage() {}
 
 func (x *SupervisorOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[6]
+	mi := &file_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +787,7 @@ func (x *SupervisorOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupervisorOrder.ProtoReflect.Descriptor instead.
 func (*SupervisorOrder) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{6}
+	return file_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SupervisorOrder) GetNumber() uint64 {
@@ -767,7 +998,7 @@ type SetDrain struct {
 
 func (x *SetDrain) Reset() {
 	*x = SetDrain{}
-	mi := &file_host_proto_msgTypes[7]
+	mi := &file_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +1010,7 @@ func (x *SetDrain) String() string {
 func (*SetDrain) ProtoMessage() {}
 
 func (x *SetDrain) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[7]
+	mi := &file_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +1023,7 @@ func (x *SetDrain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrain.ProtoReflect.Descriptor instead.
 func (*SetDrain) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{7}
+	return file_host_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetDrain) GetProgram() uint64 {
@@ -823,7 +1054,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_host_proto_msgTypes[8]
+	mi := &file_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +1066,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[8]
+	mi := &file_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +1079,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{8}
+	return file_host_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Drain) GetMs() int64 {
@@ -884,7 +1115,7 @@ type MakeWay struct {
 
 func (x *MakeWay) Reset() {
 	*x = MakeWay{}
-	mi := &file_host_proto_msgTypes[9]
+	mi := &file_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +1127,7 @@ func (x *MakeWay) String() string {
 func (*MakeWay) ProtoMessage() {}
 
 func (x *MakeWay) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[9]
+	mi := &file_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +1140,7 @@ func (x *MakeWay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeWay.ProtoReflect.Descriptor instead.
 func (*MakeWay) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{9}
+	return file_host_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MakeWay) GetByNs() int64 {
@@ -968,7 +1199,7 @@ type StartProgram struct {
 
 func (x *StartProgram) Reset() {
 	*x = StartProgram{}
-	mi := &file_host_proto_msgTypes[10]
+	mi := &file_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1211,7 @@ func (x *StartProgram) String() string {
 func (*StartProgram) ProtoMessage() {}
 
 func (x *StartProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[10]
+	mi := &file_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1224,7 @@ func (x *StartProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartProgram.ProtoReflect.Descriptor instead.
 func (*StartProgram) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{10}
+	return file_host_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StartProgram) GetProgram() uint64 {
@@ -1142,7 +1373,7 @@ type SecretVariable struct {
 
 func (x *SecretVariable) Reset() {
 	*x = SecretVariable{}
-	mi := &file_host_proto_msgTypes[11]
+	mi := &file_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1385,7 @@ func (x *SecretVariable) String() string {
 func (*SecretVariable) ProtoMessage() {}
 
 func (x *SecretVariable) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[11]
+	mi := &file_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1398,7 @@ func (x *SecretVariable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretVariable.ProtoReflect.Descriptor instead.
 func (*SecretVariable) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{11}
+	return file_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SecretVariable) GetName() string {
@@ -1202,7 +1433,7 @@ type RenewPermit struct {
 
 func (x *RenewPermit) Reset() {
 	*x = RenewPermit{}
-	mi := &file_host_proto_msgTypes[12]
+	mi := &file_host_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1445,7 @@ func (x *RenewPermit) String() string {
 func (*RenewPermit) ProtoMessage() {}
 
 func (x *RenewPermit) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[12]
+	mi := &file_host_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1458,7 @@ func (x *RenewPermit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewPermit.ProtoReflect.Descriptor instead.
 func (*RenewPermit) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{12}
+	return file_host_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RenewPermit) GetProgram() uint64 {
@@ -1255,7 +1486,7 @@ type SwitchProgram struct {
 
 func (x *SwitchProgram) Reset() {
 	*x = SwitchProgram{}
-	mi := &file_host_proto_msgTypes[13]
+	mi := &file_host_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1498,7 @@ func (x *SwitchProgram) String() string {
 func (*SwitchProgram) ProtoMessage() {}
 
 func (x *SwitchProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[13]
+	mi := &file_host_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1511,7 @@ func (x *SwitchProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchProgram.ProtoReflect.Descriptor instead.
 func (*SwitchProgram) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{13}
+	return file_host_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SwitchProgram) GetProgram() uint64 {
@@ -1334,7 +1565,7 @@ type SupervisorState struct {
 
 func (x *SupervisorState) Reset() {
 	*x = SupervisorState{}
-	mi := &file_host_proto_msgTypes[14]
+	mi := &file_host_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1577,7 @@ func (x *SupervisorState) String() string {
 func (*SupervisorState) ProtoMessage() {}
 
 func (x *SupervisorState) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[14]
+	mi := &file_host_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1590,7 @@ func (x *SupervisorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupervisorState.ProtoReflect.Descriptor instead.
 func (*SupervisorState) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{14}
+	return file_host_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SupervisorState) GetVersion() uint32 {
@@ -1476,7 +1707,7 @@ type ReleaseTraffic struct {
 
 func (x *ReleaseTraffic) Reset() {
 	*x = ReleaseTraffic{}
-	mi := &file_host_proto_msgTypes[15]
+	mi := &file_host_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1719,7 @@ func (x *ReleaseTraffic) String() string {
 func (*ReleaseTraffic) ProtoMessage() {}
 
 func (x *ReleaseTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[15]
+	mi := &file_host_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1732,7 @@ func (x *ReleaseTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseTraffic.ProtoReflect.Descriptor instead.
 func (*ReleaseTraffic) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{15}
+	return file_host_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReleaseTraffic) GetRelease() string {
@@ -1596,7 +1827,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_host_proto_msgTypes[16]
+	mi := &file_host_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1839,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[16]
+	mi := &file_host_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1852,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{16}
+	return file_host_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Program) GetId() uint64 {
@@ -1850,7 +2081,7 @@ type HostMemory struct {
 
 func (x *HostMemory) Reset() {
 	*x = HostMemory{}
-	mi := &file_host_proto_msgTypes[17]
+	mi := &file_host_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +2093,7 @@ func (x *HostMemory) String() string {
 func (*HostMemory) ProtoMessage() {}
 
 func (x *HostMemory) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[17]
+	mi := &file_host_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +2106,7 @@ func (x *HostMemory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostMemory.ProtoReflect.Descriptor instead.
 func (*HostMemory) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{17}
+	return file_host_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HostMemory) GetGoal() *Signed {
@@ -1942,7 +2173,7 @@ type FormerHome struct {
 
 func (x *FormerHome) Reset() {
 	*x = FormerHome{}
-	mi := &file_host_proto_msgTypes[18]
+	mi := &file_host_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2185,7 @@ func (x *FormerHome) String() string {
 func (*FormerHome) ProtoMessage() {}
 
 func (x *FormerHome) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[18]
+	mi := &file_host_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2198,7 @@ func (x *FormerHome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerHome.ProtoReflect.Descriptor instead.
 func (*FormerHome) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{18}
+	return file_host_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FormerHome) GetThrough() uint64 {
@@ -2032,7 +2263,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_host_proto_msgTypes[19]
+	mi := &file_host_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2275,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[19]
+	mi := &file_host_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2288,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{19}
+	return file_host_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Record) GetRollout() string {
@@ -2219,7 +2450,25 @@ const file_host_proto_rawDesc = "" +
 	"\n" +
 	"ProgramLog\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\fR\x04text\x12+\n" +
-	"\x03end\x18\x02 \x01(\v2\x19.fleetwave.v1.LogPositionR\x03end\"\x83\x04\n" +
+	"\x03end\x18\x02 \x01(\v2\x19.fleetwave.v1.LogPositionR\x03end\"\xfa\x01\n" +
+	"\x10SearchLogRequest\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
+	"\apattern\x18\x02 \x01(\tR\apattern\x12\"\n" +
+	"\rsince_unix_ms\x18\x03 \x01(\x03R\vsinceUnixMs\x12\"\n" +
+	"\runtil_unix_ms\x18\x04 \x01(\x03R\vuntilUnixMs\x12\x1b\n" +
+	"\tmax_lines\x18\x05 \x01(\rR\bmaxLines\x12/\n" +
+	"\x05after\x18\x06 \x01(\v2\x19.fleetwave.v1.LogPositionR\x05after\x12\x1c\n" +
+	"\tfollowing\x18\a \x01(\bR\tfollowing\"\xcf\x01\n" +
+	"\x11SearchLogResponse\x12+\n" +
+	"\x05lines\x18\x01 \x03(\v2\x15.fleetwave.v1.LogLineR\x05lines\x12+\n" +
+	"\x03end\x18\x02 \x01(\v2\x19.fleetwave.v1.LogPositionR\x03end\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x12\x1f\n" +
+	"\vlacks_times\x18\x04 \x01(\bR\n" +
+	"lacksTimes\x12+\n" +
+	"\x12kept_since_unix_ms\x18\x05 \x01(\x03R\x0fkeptSinceUnixMs\"6\n" +
+	"\aLogLine\x12\x17\n" +
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\fR\x04text\"\x83\x04\n" +
 	"\x0fSupervisorOrder\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x122\n" +
 	"\x05start\x18\x02 \x01(\v2\x1a.fleetwave.v1.StartProgramH\x00R\x05start\x125\n" +
@@ -2404,9 +2653,10 @@ const file_host_proto_rawDesc = "" +
 	"\x14FALLBACK_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fFALLBACK_STARTS\x10\x01\x12\x12\n" +
 	"\x0eFALLBACK_FAILS\x10\x02\x12\x14\n" +
-	"\x10FALLBACK_UNKNOWN\x10\x032\xa1\x01\n" +
+	"\x10FALLBACK_UNKNOWN\x10\x032\xf6\x01\n" +
 	"\x04Host\x12J\n" +
-	"\rGetProgramLog\x12\x1f.fleetwave.v1.ProgramLogRequest\x1a\x18.fleetwave.v1.ProgramLog\x12M\n" +
+	"\rGetProgramLog\x12\x1f.fleetwave.v1.ProgramLogRequest\x1a\x18.fleetwave.v1.ProgramLog\x12S\n" +
+	"\x10SearchProgramLog\x12\x1e.fleetwave.v1.SearchLogRequest\x1a\x1f.fleetwave.v1.SearchLogResponse\x12M\n" +
 	"\x0eGetContainment\x12 .fleetwave.v1.ContainmentRequest\x1a\x19.fleetwave.v1.Containment2C\n" +
 	"\x05Goals\x12:\n" +
 	"\aGetGoal\x12\x19.fleetwave.v1.GoalRequest\x1a\x14.fleetwave.v1.SignedB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
@@ -2424,7 +2674,7 @@ func file_host_proto_rawDescGZIP() []byte {
 }
 
 var file_host_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_host_proto_goTypes = []any{
 	(Program_Phase)(0),         // 0: fleetwave.v1.Program.Phase
 	(Program_Fault)(0),         // 1: fleetwave.v1.Program.Fault
@@ -2435,68 +2685,76 @@ var file_host_proto_goTypes = []any{
 	(*ProgramLogRequest)(nil),  // 6: fleetwave.v1.ProgramLogRequest
 	(*LogPosition)(nil),        // 7: fleetwave.v1.LogPosition
 	(*ProgramLog)(nil),         // 8: fleetwave.v1.ProgramLog
-	(*SupervisorOrder)(nil),    // 9: fleetwave.v1.SupervisorOrder
-	(*SetDrain)(nil),           // 10: fleetwave.v1.SetDrain
-	(*Drain)(nil),              // 11: fleetwave.v1.Drain
-	(*MakeWay)(nil),            // 12: fleetwave.v1.MakeWay
-	(*StartProgram)(nil),       // 13: fleetwave.v1.StartProgram
-	(*SecretVariable)(nil),     // 14: fleetwave.v1.SecretVariable
-	(*RenewPermit)(nil),        // 15: fleetwave.v1.RenewPermit
-	(*SwitchProgram)(nil),      // 16: fleetwave.v1.SwitchProgram
-	(*SupervisorState)(nil),    // 17: fleetwave.v1.SupervisorState
-	(*ReleaseTraffic)(nil),     // 18: fleetwave.v1.ReleaseTraffic
-	(*Program)(nil),            // 19: fleetwave.v1.Program
-	(*HostMemory)(nil),         // 20: fleetwave.v1.HostMemory
-	(*FormerHome)(nil),         // 21: fleetwave.v1.FormerHome
-	(*Record)(nil),             // 22: fleetwave.v1.Record
-	nil,                        // 23: fleetwave.v1.Containment.UnenforceableLimitsEntry
-	nil,                        // 24: fleetwave.v1.StartProgram.EnvEntry
-	nil,                        // 25: fleetwave.v1.StartProgram.PortListensEntry
-	(*Release)(nil),            // 26: fleetwave.v1.Release
-	(Run_Home)(0),              // 27: fleetwave.v1.Run.Home
-	(*RequestCounts)(nil),      // 28: fleetwave.v1.RequestCounts
-	(*Signed)(nil),             // 29: fleetwave.v1.Signed
+	(*SearchLogRequest)(nil),   // 9: fleetwave.v1.SearchLogRequest
+	(*SearchLogResponse)(nil),  // 10: fleetwave.v1.SearchLogResponse
+	(*LogLine)(nil),            // 11: fleetwave.v1.LogLine
+	(*SupervisorOrder)(nil),    // 12: fleetwave.v1.SupervisorOrder
+	(*SetDrain)(nil),           // 13: fleetwave.v1.SetDrain
+	(*Drain)(nil),              // 14: fleetwave.v1.Drain
+	(*MakeWay)(nil),            // 15: fleetwave.v1.MakeWay
+	(*StartProgram)(nil),       // 16: fleetwave.v1.StartProgram
+	(*SecretVariable)(nil),     // 17: fleetwave.v1.SecretVariable
+	(*RenewPermit)(nil),        // 18: fleetwave.v1.RenewPermit
+	(*SwitchProgram)(nil),      // 19: fleetwave.v1.SwitchProgram
+	(*SupervisorState)(nil),    // 20: fleetwave.v1.SupervisorState
+	(*ReleaseTraffic)(nil),     // 21: fleetwave.v1.ReleaseTraffic
+	(*Program)(nil),            // 22: fleetwave.v1.Program
+	(*HostMemory)(nil),         // 23: fleetwave.v1.HostMemory
+	(*FormerHome)(nil),         // 24: fleetwave.v1.FormerHome
+	(*Record)(nil),             // 25: fleetwave.v1.Record
+	nil,                        // 26: fleetwave.v1.Containment.UnenforceableLimitsEntry
+	nil,                        // 27: fleetwave.v1.StartProgram.EnvEntry
+	nil,                        // 28: fleetwave.v1.StartProgram.PortListensEntry
+	(*Release)(nil),            // 29: fleetwave.v1.Release
+	(Run_Home)(0),              // 30: fleetwave.v1.Run.Home
+	(*RequestCounts)(nil),      // 31: fleetwave.v1.RequestCounts
+	(*Signed)(nil),             // 32: fleetwave.v1.Signed
 }
 var file_host_proto_depIdxs = []int32{
-	23, // 0: fleetwave.v1.Containment.unenforceable_limits:type_name -> fleetwave.v1.Containment.UnenforceableLimitsEntry
+	26, // 0: fleetwave.v1.Containment.unenforceable_limits:type_name -> fleetwave.v1.Containment.UnenforceableLimitsEntry
 	7,  // 1: fleetwave.v1.ProgramLogRequest.after:type_name -> fleetwave.v1.LogPosition
 	7,  // 2: fleetwave.v1.ProgramLog.end:type_name -> fleetwave.v1.LogPosition
-	13, // 3: fleetwave.v1.SupervisorOrder.start:type_name -> fleetwave.v1.StartProgram
-	16, // 4: fleetwave.v1.SupervisorOrder.switch:type_name -> fleetwave.v1.SwitchProgram
-	15, // 5: fleetwave.v1.SupervisorOrder.renew:type_name -> fleetwave.v1.RenewPermit
-	10, // 6: fleetwave.v1.SupervisorOrder.set_drain:type_name -> fleetwave.v1.SetDrain
-	12, // 7: fleetwave.v1.SupervisorOrder.make_way:type_name -> fleetwave.v1.MakeWay
-	11, // 8: fleetwave.v1.SetDrain.drain:type_name -> fleetwave.v1.Drain
-	26, // 9: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
-	24, // 10: fleetwave.v1.StartProgram.env:type_name -> fleetwave.v1.StartProgram.EnvEntry
-	14, // 11: fleetwave.v1.StartProgram.secrets:type_name -> fleetwave.v1.SecretVariable
-	25, // 12: fleetwave.v1.StartProgram.port_listens:type_name -> fleetwave.v1.StartProgram.PortListensEntry
-	27, // 13: fleetwave.v1.StartProgram.home:type_name -> fleetwave.v1.Run.Home
-	19, // 14: fleetwave.v1.SupervisorState.programs:type_name -> fleetwave.v1.Program
-	18, // 15: fleetwave.v1.SupervisorState.traffic:type_name -> fleetwave.v1.ReleaseTraffic
-	28, // 16: fleetwave.v1.ReleaseTraffic.total:type_name -> fleetwave.v1.RequestCounts
-	28, // 17: fleetwave.v1.ReleaseTraffic.recent:type_name -> fleetwave.v1.RequestCounts
-	26, // 18: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
-	0,  // 19: fleetwave.v1.Program.phase:type_name -> fleetwave.v1.Program.Phase
-	1,  // 20: fleetwave.v1.Program.fault:type_name -> fleetwave.v1.Program.Fault
-	11, // 21: fleetwave.v1.Program.newer_drain:type_name -> fleetwave.v1.Drain
-	27, // 22: fleetwave.v1.Program.home:type_name -> fleetwave.v1.Run.Home
-	29, // 23: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
-	26, // 24: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
-	22, // 25: fleetwave.v1.HostMemory.records:type_name -> fleetwave.v1.Record
-	21, // 26: fleetwave.v1.HostMemory.former_home:type_name -> fleetwave.v1.FormerHome
-	2,  // 27: fleetwave.v1.Record.fallback:type_name -> fleetwave.v1.Record.Fallback
-	6,  // 28: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
-	4,  // 29: fleetwave.v1.Host.GetContainment:input_type -> fleetwave.v1.ContainmentRequest
-	3,  // 30: fleetwave.v1.Goals.GetGoal:input_type -> fleetwave.v1.GoalRequest
-	8,  // 31: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
-	5,  // 32: fleetwave.v1.Host.GetContainment:output_type -> fleetwave.v1.Containment
-	29, // 33: fleetwave.v1.Goals.GetGoal:output_type -> fleetwave.v1.Signed
-	31, // [31:34] is the sub-list for method output_type
-	28, // [28:31] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	7,  // 3: fleetwave.v1.SearchLogRequest.after:type_name -> fleetwave.v1.LogPosition
+	11, // 4: fleetwave.v1.SearchLogResponse.lines:type_name -> fleetwave.v1.LogLine
+	7,  // 5: fleetwave.v1.SearchLogResponse.end:type_name -> fleetwave.v1.LogPosition
+	16, // 6: fleetwave.v1.SupervisorOrder.start:type_name -> fleetwave.v1.StartProgram
+	19, // 7: fleetwave.v1.SupervisorOrder.switch:type_name -> fleetwave.v1.SwitchProgram
+	18, // 8: fleetwave.v1.SupervisorOrder.renew:type_name -> fleetwave.v1.RenewPermit
+	13, // 9: fleetwave.v1.SupervisorOrder.set_drain:type_name -> fleetwave.v1.SetDrain
+	15, // 10: fleetwave.v1.SupervisorOrder.make_way:type_name -> fleetwave.v1.MakeWay
+	14, // 11: fleetwave.v1.SetDrain.drain:type_name -> fleetwave.v1.Drain
+	29, // 12: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
+	27, // 13: fleetwave.v1.StartProgram.env:type_name -> fleetwave.v1.StartProgram.EnvEntry
+	17, // 14: fleetwave.v1.StartProgram.secrets:type_name -> fleetwave.v1.SecretVariable
+	28, // 15: fleetwave.v1.StartProgram.port_listens:type_name -> fleetwave.v1.StartProgram.PortListensEntry
+	30, // 16: fleetwave.v1.StartProgram.home:type_name -> fleetwave.v1.Run.Home
+	22, // 17: fleetwave.v1.SupervisorState.programs:type_name -> fleetwave.v1.Program
+	21, // 18: fleetwave.v1.SupervisorState.traffic:type_name -> fleetwave.v1.ReleaseTraffic
+	31, // 19: fleetwave.v1.ReleaseTraffic.total:type_name -> fleetwave.v1.RequestCounts
+	31, // 20: fleetwave.v1.ReleaseTraffic.recent:type_name -> fleetwave.v1.RequestCounts
+	29, // 21: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
+	0,  // 22: fleetwave.v1.Program.phase:type_name -> fleetwave.v1.Program.Phase
+	1,  // 23: fleetwave.v1.Program.fault:type_name -> fleetwave.v1.Program.Fault
+	14, // 24: fleetwave.v1.Program.newer_drain:type_name -> fleetwave.v1.Drain
+	30, // 25: fleetwave.v1.Program.home:type_name -> fleetwave.v1.Run.Home
+	32, // 26: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
+	29, // 27: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
+	25, // 28: fleetwave.v1.HostMemory.records:type_name -> fleetwave.v1.Record
+	24, // 29: fleetwave.v1.HostMemory.former_home:type_name -> fleetwave.v1.FormerHome
+	2,  // 30: fleetwave.v1.Record.fallback:type_name -> fleetwave.v1.Record.Fallback
+	6,  // 31: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
+	9,  // 32: fleetwave.v1.Host.SearchProgramLog:input_type -> fleetwave.v1.SearchLogRequest
+	4,  // 33: fleetwave.v1.Host.GetContainment:input_type -> fleetwave.v1.ContainmentRequest
+	3,  // 34: fleetwave.v1.Goals.GetGoal:input_type -> fleetwave.v1.GoalRequest
+	8,  // 35: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
+	10, // 36: fleetwave.v1.Host.SearchProgramLog:output_type -> fleetwave.v1.SearchLogResponse
+	5,  // 37: fleetwave.v1.Host.GetContainment:output_type -> fleetwave.v1.Containment
+	32, // 38: fleetwave.v1.Goals.GetGoal:output_type -> fleetwave.v1.Signed
+	35, // [35:39] is the sub-list for method output_type
+	31, // [31:35] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_host_proto_init() }
@@ -2505,7 +2763,7 @@ func file_host_proto_init() {
 		return
 	}
 	file_fleet_proto_init()
-	file_host_proto_msgTypes[6].OneofWrappers = []any{
+	file_host_proto_msgTypes[9].OneofWrappers = []any{
 		(*SupervisorOrder_Start)(nil),
 		(*SupervisorOrder_Switch)(nil),
 		(*SupervisorOrder_Stop)(nil),
@@ -2524,7 +2782,7 @@ func file_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_proto_rawDesc), len(file_host_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

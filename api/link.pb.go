@@ -208,6 +208,8 @@ type HostToRelay struct {
 	Repeat bool `protobuf:"varint,4,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	// Sent only together with a report or a repeat, for the services whose goals ask for it.
 	Traffic []*HostTraffic `protobuf:"bytes,70,rep,name=traffic,proto3" json:"traffic,omitempty"`
+	// Likewise: what has happened to programs since the last message that had any, oldest first.
+	Events []*HostEvent `protobuf:"bytes,10800,rep,name=events,proto3" json:"events,omitempty"`
 	// The agent finds programs' folders even if its own data folder has been emptied. This is set with each report and each ask.
 	FindsFolders  bool `protobuf:"varint,8600,opt,name=finds_folders,json=findsFolders,proto3" json:"finds_folders,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -275,6 +277,13 @@ func (x *HostToRelay) GetRepeat() bool {
 func (x *HostToRelay) GetTraffic() []*HostTraffic {
 	if x != nil {
 		return x.Traffic
+	}
+	return nil
+}
+
+func (x *HostToRelay) GetEvents() []*HostEvent {
+	if x != nil {
+		return x.Events
 	}
 	return nil
 }
@@ -2557,13 +2566,14 @@ var File_link_proto protoreflect.FileDescriptor
 const file_link_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"link.proto\x12\ffleetwave.v1\x1a\vfleet.proto\x1a\rcontrol.proto\x1a\vswarm.proto\"\xfe\x01\n" +
+	"link.proto\x12\ffleetwave.v1\x1a\vfleet.proto\x1a\rcontrol.proto\x1a\fevents.proto\x1a\vswarm.proto\"\xb0\x02\n" +
 	"\vHostToRelay\x12,\n" +
 	"\x06report\x18\x01 \x01(\v2\x14.fleetwave.v1.ReportR\x06report\x12#\n" +
 	"\x03ask\x18\x02 \x01(\v2\x11.fleetwave.v1.AskR\x03ask\x12)\n" +
 	"\x05proof\x18\x03 \x01(\v2\x13.fleetwave.v1.ProofR\x05proof\x12\x16\n" +
 	"\x06repeat\x18\x04 \x01(\bR\x06repeat\x123\n" +
-	"\atraffic\x18F \x03(\v2\x19.fleetwave.v1.HostTrafficR\atraffic\x12$\n" +
+	"\atraffic\x18F \x03(\v2\x19.fleetwave.v1.HostTrafficR\atraffic\x120\n" +
+	"\x06events\x18\xb0T \x03(\v2\x17.fleetwave.v1.HostEventR\x06events\x12$\n" +
 	"\rfinds_folders\x18\x98C \x01(\bR\ffindsFolders\"\xbf\x01\n" +
 	"\vHostTraffic\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
@@ -2858,77 +2868,79 @@ var file_link_proto_goTypes = []any{
 	nil,                     // 31: fleetwave.v1.FromLeader.PackedRacksEntry
 	nil,                     // 32: fleetwave.v1.Aggregate.TroublesEntry
 	nil,                     // 33: fleetwave.v1.Catalogue.HostsEntry
-	(*RequestCounts)(nil),   // 34: fleetwave.v1.RequestCounts
-	(*Signed)(nil),          // 35: fleetwave.v1.Signed
-	(*Neighbourhood)(nil),   // 36: fleetwave.v1.Neighbourhood
-	(*Flow)(nil),            // 37: fleetwave.v1.Flow
-	(*Node)(nil),            // 38: fleetwave.v1.Node
-	(*ServiceStatus)(nil),   // 39: fleetwave.v1.ServiceStatus
-	(*Stage)(nil),           // 40: fleetwave.v1.Stage
-	(*Build)(nil),           // 41: fleetwave.v1.Build
-	(*Selector)(nil),        // 42: fleetwave.v1.Selector
+	(*HostEvent)(nil),       // 34: fleetwave.v1.HostEvent
+	(*RequestCounts)(nil),   // 35: fleetwave.v1.RequestCounts
+	(*Signed)(nil),          // 36: fleetwave.v1.Signed
+	(*Neighbourhood)(nil),   // 37: fleetwave.v1.Neighbourhood
+	(*Flow)(nil),            // 38: fleetwave.v1.Flow
+	(*Node)(nil),            // 39: fleetwave.v1.Node
+	(*ServiceStatus)(nil),   // 40: fleetwave.v1.ServiceStatus
+	(*Stage)(nil),           // 41: fleetwave.v1.Stage
+	(*Build)(nil),           // 42: fleetwave.v1.Build
+	(*Selector)(nil),        // 43: fleetwave.v1.Selector
 }
 var file_link_proto_depIdxs = []int32{
 	4,  // 0: fleetwave.v1.HostToRelay.report:type_name -> fleetwave.v1.Report
 	7,  // 1: fleetwave.v1.HostToRelay.ask:type_name -> fleetwave.v1.Ask
 	15, // 2: fleetwave.v1.HostToRelay.proof:type_name -> fleetwave.v1.Proof
 	2,  // 3: fleetwave.v1.HostToRelay.traffic:type_name -> fleetwave.v1.HostTraffic
-	34, // 4: fleetwave.v1.HostTraffic.total:type_name -> fleetwave.v1.RequestCounts
-	34, // 5: fleetwave.v1.HostTraffic.past:type_name -> fleetwave.v1.RequestCounts
-	35, // 6: fleetwave.v1.RelayToHost.member_list:type_name -> fleetwave.v1.Signed
-	35, // 7: fleetwave.v1.RelayToHost.goals:type_name -> fleetwave.v1.Signed
-	36, // 8: fleetwave.v1.RelayToHost.neighbourhoods:type_name -> fleetwave.v1.Neighbourhood
-	13, // 9: fleetwave.v1.RelayToHost.permit:type_name -> fleetwave.v1.Permit
-	14, // 10: fleetwave.v1.RelayToHost.challenge:type_name -> fleetwave.v1.Challenge
-	5,  // 11: fleetwave.v1.Report.services:type_name -> fleetwave.v1.ServiceReport
-	6,  // 12: fleetwave.v1.Report.facts:type_name -> fleetwave.v1.Fact
-	6,  // 13: fleetwave.v1.ServiceReport.facts:type_name -> fleetwave.v1.Fact
-	37, // 14: fleetwave.v1.ServiceReport.flows:type_name -> fleetwave.v1.Flow
-	0,  // 15: fleetwave.v1.Fact.kind:type_name -> fleetwave.v1.Fact.Kind
-	8,  // 16: fleetwave.v1.Ask.activation:type_name -> fleetwave.v1.Activation
-	8,  // 17: fleetwave.v1.Ask.stand_in:type_name -> fleetwave.v1.Activation
-	8,  // 18: fleetwave.v1.Grant.allowed:type_name -> fleetwave.v1.Activation
-	8,  // 19: fleetwave.v1.Grant.revoking:type_name -> fleetwave.v1.Activation
-	12, // 20: fleetwave.v1.Grant.out_of_turn:type_name -> fleetwave.v1.HostOfService
-	11, // 21: fleetwave.v1.Grant.starts_elsewhere:type_name -> fleetwave.v1.StartsElsewhere
-	10, // 22: fleetwave.v1.Grant.witnesses:type_name -> fleetwave.v1.Witnesses
-	35, // 23: fleetwave.v1.Permit.grant:type_name -> fleetwave.v1.Signed
-	17, // 24: fleetwave.v1.ToLeader.greeting:type_name -> fleetwave.v1.Greeting
-	19, // 25: fleetwave.v1.ToLeader.summary:type_name -> fleetwave.v1.Summary
-	25, // 26: fleetwave.v1.ToLeader.asks:type_name -> fleetwave.v1.AskBatch
-	27, // 27: fleetwave.v1.ToLeader.proofs:type_name -> fleetwave.v1.ProofBatch
-	30, // 28: fleetwave.v1.ToLeader.inventory:type_name -> fleetwave.v1.Inventory
-	35, // 29: fleetwave.v1.Greeting.member_list:type_name -> fleetwave.v1.Signed
-	35, // 30: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
-	38, // 31: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
-	35, // 32: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
-	35, // 33: fleetwave.v1.FromLeader.dismissals:type_name -> fleetwave.v1.Signed
-	26, // 34: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
-	14, // 35: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
-	39, // 36: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
-	28, // 37: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
-	31, // 38: fleetwave.v1.FromLeader.packed_racks:type_name -> fleetwave.v1.FromLeader.PackedRacksEntry
-	23, // 39: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
-	20, // 40: fleetwave.v1.Summary.traffic:type_name -> fleetwave.v1.TrafficSums
-	21, // 41: fleetwave.v1.TrafficSums.sums:type_name -> fleetwave.v1.TrafficSum
-	22, // 42: fleetwave.v1.TrafficSum.candidate:type_name -> fleetwave.v1.TrafficArm
-	22, // 43: fleetwave.v1.TrafficSum.control:type_name -> fleetwave.v1.TrafficArm
-	24, // 44: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
-	32, // 45: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
-	37, // 46: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
-	6,  // 47: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
-	8,  // 48: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
-	35, // 49: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
-	29, // 50: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
-	33, // 51: fleetwave.v1.Catalogue.hosts:type_name -> fleetwave.v1.Catalogue.HostsEntry
-	40, // 52: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
-	41, // 53: fleetwave.v1.Inventory.forgotten:type_name -> fleetwave.v1.Build
-	42, // 54: fleetwave.v1.Catalogue.HostsEntry.value:type_name -> fleetwave.v1.Selector
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	34, // 4: fleetwave.v1.HostToRelay.events:type_name -> fleetwave.v1.HostEvent
+	35, // 5: fleetwave.v1.HostTraffic.total:type_name -> fleetwave.v1.RequestCounts
+	35, // 6: fleetwave.v1.HostTraffic.past:type_name -> fleetwave.v1.RequestCounts
+	36, // 7: fleetwave.v1.RelayToHost.member_list:type_name -> fleetwave.v1.Signed
+	36, // 8: fleetwave.v1.RelayToHost.goals:type_name -> fleetwave.v1.Signed
+	37, // 9: fleetwave.v1.RelayToHost.neighbourhoods:type_name -> fleetwave.v1.Neighbourhood
+	13, // 10: fleetwave.v1.RelayToHost.permit:type_name -> fleetwave.v1.Permit
+	14, // 11: fleetwave.v1.RelayToHost.challenge:type_name -> fleetwave.v1.Challenge
+	5,  // 12: fleetwave.v1.Report.services:type_name -> fleetwave.v1.ServiceReport
+	6,  // 13: fleetwave.v1.Report.facts:type_name -> fleetwave.v1.Fact
+	6,  // 14: fleetwave.v1.ServiceReport.facts:type_name -> fleetwave.v1.Fact
+	38, // 15: fleetwave.v1.ServiceReport.flows:type_name -> fleetwave.v1.Flow
+	0,  // 16: fleetwave.v1.Fact.kind:type_name -> fleetwave.v1.Fact.Kind
+	8,  // 17: fleetwave.v1.Ask.activation:type_name -> fleetwave.v1.Activation
+	8,  // 18: fleetwave.v1.Ask.stand_in:type_name -> fleetwave.v1.Activation
+	8,  // 19: fleetwave.v1.Grant.allowed:type_name -> fleetwave.v1.Activation
+	8,  // 20: fleetwave.v1.Grant.revoking:type_name -> fleetwave.v1.Activation
+	12, // 21: fleetwave.v1.Grant.out_of_turn:type_name -> fleetwave.v1.HostOfService
+	11, // 22: fleetwave.v1.Grant.starts_elsewhere:type_name -> fleetwave.v1.StartsElsewhere
+	10, // 23: fleetwave.v1.Grant.witnesses:type_name -> fleetwave.v1.Witnesses
+	36, // 24: fleetwave.v1.Permit.grant:type_name -> fleetwave.v1.Signed
+	17, // 25: fleetwave.v1.ToLeader.greeting:type_name -> fleetwave.v1.Greeting
+	19, // 26: fleetwave.v1.ToLeader.summary:type_name -> fleetwave.v1.Summary
+	25, // 27: fleetwave.v1.ToLeader.asks:type_name -> fleetwave.v1.AskBatch
+	27, // 28: fleetwave.v1.ToLeader.proofs:type_name -> fleetwave.v1.ProofBatch
+	30, // 29: fleetwave.v1.ToLeader.inventory:type_name -> fleetwave.v1.Inventory
+	36, // 30: fleetwave.v1.Greeting.member_list:type_name -> fleetwave.v1.Signed
+	36, // 31: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
+	39, // 32: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
+	36, // 33: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
+	36, // 34: fleetwave.v1.FromLeader.dismissals:type_name -> fleetwave.v1.Signed
+	26, // 35: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
+	14, // 36: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
+	40, // 37: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
+	28, // 38: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
+	31, // 39: fleetwave.v1.FromLeader.packed_racks:type_name -> fleetwave.v1.FromLeader.PackedRacksEntry
+	23, // 40: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
+	20, // 41: fleetwave.v1.Summary.traffic:type_name -> fleetwave.v1.TrafficSums
+	21, // 42: fleetwave.v1.TrafficSums.sums:type_name -> fleetwave.v1.TrafficSum
+	22, // 43: fleetwave.v1.TrafficSum.candidate:type_name -> fleetwave.v1.TrafficArm
+	22, // 44: fleetwave.v1.TrafficSum.control:type_name -> fleetwave.v1.TrafficArm
+	24, // 45: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
+	32, // 46: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
+	38, // 47: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
+	6,  // 48: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
+	8,  // 49: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
+	36, // 50: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
+	29, // 51: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
+	33, // 52: fleetwave.v1.Catalogue.hosts:type_name -> fleetwave.v1.Catalogue.HostsEntry
+	41, // 53: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
+	42, // 54: fleetwave.v1.Inventory.forgotten:type_name -> fleetwave.v1.Build
+	43, // 55: fleetwave.v1.Catalogue.HostsEntry.value:type_name -> fleetwave.v1.Selector
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
@@ -2938,6 +2950,7 @@ func file_link_proto_init() {
 	}
 	file_fleet_proto_init()
 	file_control_proto_init()
+	file_events_proto_init()
 	file_swarm_proto_init()
 	file_link_proto_msgTypes[17].OneofWrappers = []any{}
 	file_link_proto_msgTypes[18].OneofWrappers = []any{}

@@ -190,6 +190,8 @@ type Command struct {
 	//	*Command_Fail
 	//	*Command_Rollback
 	//	*Command_Steer
+	//	*Command_Restart
+	//	*Command_BeginRestart
 	//	*Command_Notified
 	//	*Command_LiftBar
 	//	*Command_GroupCanaries
@@ -976,6 +978,24 @@ func (x *Command) GetSteer() *SteerRequest {
 	return nil
 }
 
+func (x *Command) GetRestart() *RestartRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Restart); ok {
+			return x.Restart
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetBeginRestart() *BeginRestart {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_BeginRestart); ok {
+			return x.BeginRestart
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetNotified() string {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Notified); ok {
@@ -1422,6 +1442,14 @@ type Command_Steer struct {
 	Steer *SteerRequest `protobuf:"bytes,46,opt,name=steer,proto3,oneof"`
 }
 
+type Command_Restart struct {
+	Restart *RestartRequest `protobuf:"bytes,10800,opt,name=restart,proto3,oneof"`
+}
+
+type Command_BeginRestart struct {
+	BeginRestart *BeginRestart `protobuf:"bytes,10801,opt,name=begin_restart,json=beginRestart,proto3,oneof"`
+}
+
 type Command_Notified struct {
 	// The id of a notice that has been delivered.
 	Notified string `protobuf:"bytes,47,opt,name=notified,proto3,oneof"`
@@ -1637,6 +1665,10 @@ func (*Command_Fail) isCommand_Kind() {}
 func (*Command_Rollback) isCommand_Kind() {}
 
 func (*Command_Steer) isCommand_Kind() {}
+
+func (*Command_Restart) isCommand_Kind() {}
+
+func (*Command_BeginRestart) isCommand_Kind() {}
 
 func (*Command_Notified) isCommand_Kind() {}
 
@@ -3599,7 +3631,9 @@ type ServiceRecord struct {
 	// The newest rollout's policy with the logins of its comparisons, if it has any. Rollouts are shown to many, so theirs are hidden.
 	PolicyWithLogins *Policy `protobuf:"bytes,18,opt,name=policy_with_logins,json=policyWithLogins,proto3" json:"policy_with_logins,omitempty"`
 	// The hosts of the running rollout's early waves.
-	WaveHosts []byte   `protobuf:"bytes,7,opt,name=wave_hosts,json=waveHosts,proto3" json:"wave_hosts,omitempty"`
+	WaveHosts []byte `protobuf:"bytes,7,opt,name=wave_hosts,json=waveHosts,proto3" json:"wave_hosts,omitempty"`
+	// Set from the order until the restart has ended.
+	Restart   *Restart `protobuf:"bytes,10800,opt,name=restart,proto3" json:"restart,omitempty"`
 	Withdrawn []string `protobuf:"bytes,9,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	// Oldest first.
 	Builds []*Build `protobuf:"bytes,10,rep,name=builds,proto3" json:"builds,omitempty"`
@@ -3883,6 +3917,13 @@ func (x *ServiceRecord) GetPolicyWithLogins() *Policy {
 func (x *ServiceRecord) GetWaveHosts() []byte {
 	if x != nil {
 		return x.WaveHosts
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetRestart() *Restart {
+	if x != nil {
+		return x.Restart
 	}
 	return nil
 }
@@ -6299,7 +6340,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\fshards.proto\x1a\rcontrol.proto\x1a\vfleet.proto\"\xba,\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\fshards.proto\x1a\rcontrol.proto\x1a\vfleet.proto\x1a\rrestart.proto\"\xb9-\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -6401,7 +6442,9 @@ const file_log_proto_rawDesc = "" +
 	"\rsettle_ending\x18\xa4\x03 \x01(\v2\x1a.fleetwave.v1.SettleEndingH\x00R\fsettleEnding\x12(\n" +
 	"\x04fail\x18, \x01(\v2\x12.fleetwave.v1.FailH\x00R\x04fail\x12;\n" +
 	"\brollback\x18- \x01(\v2\x1d.fleetwave.v1.RollbackRequestH\x00R\brollback\x122\n" +
-	"\x05steer\x18. \x01(\v2\x1a.fleetwave.v1.SteerRequestH\x00R\x05steer\x12\x1c\n" +
+	"\x05steer\x18. \x01(\v2\x1a.fleetwave.v1.SteerRequestH\x00R\x05steer\x129\n" +
+	"\arestart\x18\xb0T \x01(\v2\x1c.fleetwave.v1.RestartRequestH\x00R\arestart\x12B\n" +
+	"\rbegin_restart\x18\xb1T \x01(\v2\x1a.fleetwave.v1.BeginRestartH\x00R\fbeginRestart\x12\x1c\n" +
 	"\bnotified\x18/ \x01(\tH\x00R\bnotified\x129\n" +
 	"\blift_bar\x18S \x01(\v2\x1c.fleetwave.v1.LiftBarRequestH\x00R\aliftBar\x12D\n" +
 	"\x0egroup_canaries\x18d \x01(\v2\x1b.fleetwave.v1.GroupCanariesH\x00R\rgroupCanaries\x12N\n" +
@@ -6630,7 +6673,7 @@ const file_log_proto_rawDesc = "" +
 	"\rhas_succeeded\x18* \x01(\bB\x02\x18\x01R\fhasSucceeded\x12 \n" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
 	"fromBackup\x12$\n" +
-	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\x9f\x1a\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xd1\x1a\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x122\n" +
 	"\bunshared\x18\x99C \x01(\v2\x15.fleetwave.v1.ReleaseR\bunshared\x12)\n" +
@@ -6658,7 +6701,8 @@ const file_log_proto_rawDesc = "" +
 	"\brollouts\x18\x06 \x03(\v2\x15.fleetwave.v1.RolloutR\brollouts\x12B\n" +
 	"\x12policy_with_logins\x18\x12 \x01(\v2\x14.fleetwave.v1.PolicyR\x10policyWithLogins\x12\x1d\n" +
 	"\n" +
-	"wave_hosts\x18\a \x01(\fR\twaveHosts\x12\x1c\n" +
+	"wave_hosts\x18\a \x01(\fR\twaveHosts\x120\n" +
+	"\arestart\x18\xb0T \x01(\v2\x15.fleetwave.v1.RestartR\arestart\x12\x1c\n" +
 	"\twithdrawn\x18\t \x03(\tR\twithdrawn\x12+\n" +
 	"\x06builds\x18\n" +
 	" \x03(\v2\x13.fleetwave.v1.BuildR\x06builds\x12%\n" +
@@ -6979,31 +7023,34 @@ var file_log_proto_goTypes = []any{
 	(*StartRolloutRequest)(nil),     // 82: fleetwave.v1.StartRolloutRequest
 	(*RollbackRequest)(nil),         // 83: fleetwave.v1.RollbackRequest
 	(*SteerRequest)(nil),            // 84: fleetwave.v1.SteerRequest
-	(*LiftBarRequest)(nil),          // 85: fleetwave.v1.LiftBarRequest
-	(*ChangeTurns)(nil),             // 86: fleetwave.v1.ChangeTurns
-	(*HostNotes)(nil),               // 87: fleetwave.v1.HostNotes
-	(*ApproveRequest)(nil),          // 88: fleetwave.v1.ApproveRequest
-	(*Done)(nil),                    // 89: fleetwave.v1.Done
-	(Role)(0),                       // 90: fleetwave.v1.Role
-	(*Selector)(nil),                // 91: fleetwave.v1.Selector
-	(Cause)(0),                      // 92: fleetwave.v1.Cause
-	(*Run)(nil),                     // 93: fleetwave.v1.Run
-	(*SecretRef)(nil),               // 94: fleetwave.v1.SecretRef
-	(*AuditRecord)(nil),             // 95: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 96: fleetwave.v1.Access
-	(*Release)(nil),                 // 97: fleetwave.v1.Release
-	(*Rollout)(nil),                 // 98: fleetwave.v1.Rollout
-	(*Policy)(nil),                  // 99: fleetwave.v1.Policy
-	(*Commit)(nil),                  // 100: fleetwave.v1.Commit
-	(*CanaryRun)(nil),               // 101: fleetwave.v1.CanaryRun
-	(*Incident)(nil),                // 102: fleetwave.v1.Incident
-	(*Hotfix)(nil),                  // 103: fleetwave.v1.Hotfix
-	(*Proposal)(nil),                // 104: fleetwave.v1.Proposal
-	(*Source)(nil),                  // 105: fleetwave.v1.Source
-	(*PinStatus)(nil),               // 106: fleetwave.v1.PinStatus
-	(*ApplyServiceResponse)(nil),    // 107: fleetwave.v1.ApplyServiceResponse
-	(*OrderTarget)(nil),             // 108: fleetwave.v1.OrderTarget
-	(CanaryRun_Result)(0),           // 109: fleetwave.v1.CanaryRun.Result
+	(*RestartRequest)(nil),          // 85: fleetwave.v1.RestartRequest
+	(*BeginRestart)(nil),            // 86: fleetwave.v1.BeginRestart
+	(*LiftBarRequest)(nil),          // 87: fleetwave.v1.LiftBarRequest
+	(*ChangeTurns)(nil),             // 88: fleetwave.v1.ChangeTurns
+	(*HostNotes)(nil),               // 89: fleetwave.v1.HostNotes
+	(*ApproveRequest)(nil),          // 90: fleetwave.v1.ApproveRequest
+	(*Done)(nil),                    // 91: fleetwave.v1.Done
+	(Role)(0),                       // 92: fleetwave.v1.Role
+	(*Selector)(nil),                // 93: fleetwave.v1.Selector
+	(Cause)(0),                      // 94: fleetwave.v1.Cause
+	(*Run)(nil),                     // 95: fleetwave.v1.Run
+	(*SecretRef)(nil),               // 96: fleetwave.v1.SecretRef
+	(*AuditRecord)(nil),             // 97: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 98: fleetwave.v1.Access
+	(*Release)(nil),                 // 99: fleetwave.v1.Release
+	(*Rollout)(nil),                 // 100: fleetwave.v1.Rollout
+	(*Policy)(nil),                  // 101: fleetwave.v1.Policy
+	(*Restart)(nil),                 // 102: fleetwave.v1.Restart
+	(*Commit)(nil),                  // 103: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 104: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 105: fleetwave.v1.Incident
+	(*Hotfix)(nil),                  // 106: fleetwave.v1.Hotfix
+	(*Proposal)(nil),                // 107: fleetwave.v1.Proposal
+	(*Source)(nil),                  // 108: fleetwave.v1.Source
+	(*PinStatus)(nil),               // 109: fleetwave.v1.PinStatus
+	(*ApplyServiceResponse)(nil),    // 110: fleetwave.v1.ApplyServiceResponse
+	(*OrderTarget)(nil),             // 111: fleetwave.v1.OrderTarget
+	(CanaryRun_Result)(0),           // 112: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
 	54,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
@@ -7062,122 +7109,125 @@ var file_log_proto_depIdxs = []int32{
 	14,  // 53: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
 	83,  // 54: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
 	84,  // 55: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	85,  // 56: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	17,  // 57: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
-	18,  // 58: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
-	19,  // 59: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	86,  // 60: fleetwave.v1.Command.change_turns:type_name -> fleetwave.v1.ChangeTurns
-	87,  // 61: fleetwave.v1.Command.note_hosts:type_name -> fleetwave.v1.HostNotes
-	15,  // 62: fleetwave.v1.Command.review_exclusions:type_name -> fleetwave.v1.ReviewExclusions
-	34,  // 63: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
-	56,  // 64: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	88,  // 65: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	31,  // 66: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	89,  // 67: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	89,  // 68: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
-	43,  // 69: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
-	13,  // 70: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
-	56,  // 71: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	58,  // 72: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	4,   // 73: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	56,  // 74: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	90,  // 75: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	54,  // 76: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	91,  // 77: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	47,  // 78: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
-	54,  // 79: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	44,  // 80: fleetwave.v1.OpenWave.baseline:type_name -> fleetwave.v1.Baseline
-	48,  // 81: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	92,  // 82: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	49,  // 83: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	50,  // 84: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	18,  // 85: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	51,  // 86: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	54,  // 87: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	54,  // 88: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	93,  // 89: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	94,  // 90: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,   // 91: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	54,  // 92: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	56,  // 93: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 94: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	58,  // 95: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	24,  // 96: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	38,  // 97: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	95,  // 98: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	95,  // 99: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	68,  // 100: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	96,  // 101: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	7,   // 102: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
-	39,  // 103: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	97,  // 104: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
-	65,  // 105: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	57,  // 106: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	43,  // 107: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
-	44,  // 108: fleetwave.v1.ServiceRecord.baselines:type_name -> fleetwave.v1.Baseline
-	46,  // 109: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
-	98,  // 110: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	99,  // 111: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	71,  // 112: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	37,  // 113: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	100, // 114: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	9,   // 115: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	42,  // 116: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
-	25,  // 117: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
-	26,  // 118: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
-	52,  // 119: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	35,  // 120: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	35,  // 121: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
-	22,  // 122: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	34,  // 123: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	21,  // 124: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	101, // 125: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	20,  // 126: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	102, // 127: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	33,  // 128: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	29,  // 129: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	27,  // 130: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	27,  // 131: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
-	40,  // 132: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	93,  // 133: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
-	36,  // 134: fleetwave.v1.ServiceRecord.pins:type_name -> fleetwave.v1.Pin
-	97,  // 135: fleetwave.v1.ServiceRecord.deferred_releases:type_name -> fleetwave.v1.Release
-	103, // 136: fleetwave.v1.ServiceRecord.hotfixes:type_name -> fleetwave.v1.Hotfix
-	65,  // 137: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
-	97,  // 138: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	104, // 139: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	68,  // 140: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
-	105, // 141: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
-	53,  // 142: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	104, // 143: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	97,  // 144: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	30,  // 145: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	97,  // 146: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	97,  // 147: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	54,  // 148: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	101, // 149: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	102, // 150: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	100, // 151: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
-	100, // 152: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
-	106, // 153: fleetwave.v1.Notice.pin:type_name -> fleetwave.v1.PinStatus
-	97,  // 154: fleetwave.v1.Pin.release:type_name -> fleetwave.v1.Release
-	54,  // 155: fleetwave.v1.Pin.since:type_name -> fleetwave.v1.Stamp
-	92,  // 156: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	54,  // 157: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	107, // 158: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
-	56,  // 159: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
-	108, // 160: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
-	100, // 161: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	54,  // 162: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
-	45,  // 163: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
-	109, // 164: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	101, // 165: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	97,  // 166: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	167, // [167:167] is the sub-list for method output_type
-	167, // [167:167] is the sub-list for method input_type
-	167, // [167:167] is the sub-list for extension type_name
-	167, // [167:167] is the sub-list for extension extendee
-	0,   // [0:167] is the sub-list for field type_name
+	85,  // 56: fleetwave.v1.Command.restart:type_name -> fleetwave.v1.RestartRequest
+	86,  // 57: fleetwave.v1.Command.begin_restart:type_name -> fleetwave.v1.BeginRestart
+	87,  // 58: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	17,  // 59: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
+	18,  // 60: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
+	19,  // 61: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
+	88,  // 62: fleetwave.v1.Command.change_turns:type_name -> fleetwave.v1.ChangeTurns
+	89,  // 63: fleetwave.v1.Command.note_hosts:type_name -> fleetwave.v1.HostNotes
+	15,  // 64: fleetwave.v1.Command.review_exclusions:type_name -> fleetwave.v1.ReviewExclusions
+	34,  // 65: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
+	56,  // 66: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	90,  // 67: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	31,  // 68: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	91,  // 69: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	91,  // 70: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
+	43,  // 71: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
+	13,  // 72: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
+	56,  // 73: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	58,  // 74: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,   // 75: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	56,  // 76: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	92,  // 77: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	54,  // 78: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	93,  // 79: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	47,  // 80: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	54,  // 81: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	44,  // 82: fleetwave.v1.OpenWave.baseline:type_name -> fleetwave.v1.Baseline
+	48,  // 83: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	94,  // 84: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	49,  // 85: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	50,  // 86: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	18,  // 87: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	51,  // 88: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	54,  // 89: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	54,  // 90: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	95,  // 91: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	96,  // 92: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 93: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	54,  // 94: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	56,  // 95: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 96: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	58,  // 97: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	24,  // 98: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	38,  // 99: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	97,  // 100: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	97,  // 101: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	68,  // 102: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	98,  // 103: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	7,   // 104: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
+	39,  // 105: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	99,  // 106: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
+	65,  // 107: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	57,  // 108: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	43,  // 109: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
+	44,  // 110: fleetwave.v1.ServiceRecord.baselines:type_name -> fleetwave.v1.Baseline
+	46,  // 111: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
+	100, // 112: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	101, // 113: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	102, // 114: fleetwave.v1.ServiceRecord.restart:type_name -> fleetwave.v1.Restart
+	71,  // 115: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	37,  // 116: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	103, // 117: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	9,   // 118: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	42,  // 119: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
+	25,  // 120: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
+	26,  // 121: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
+	52,  // 122: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	35,  // 123: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	35,  // 124: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
+	22,  // 125: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	34,  // 126: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	21,  // 127: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	104, // 128: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	20,  // 129: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	105, // 130: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	33,  // 131: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	29,  // 132: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	27,  // 133: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	27,  // 134: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
+	40,  // 135: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	95,  // 136: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
+	36,  // 137: fleetwave.v1.ServiceRecord.pins:type_name -> fleetwave.v1.Pin
+	99,  // 138: fleetwave.v1.ServiceRecord.deferred_releases:type_name -> fleetwave.v1.Release
+	106, // 139: fleetwave.v1.ServiceRecord.hotfixes:type_name -> fleetwave.v1.Hotfix
+	65,  // 140: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
+	99,  // 141: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	107, // 142: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	68,  // 143: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
+	108, // 144: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
+	53,  // 145: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	107, // 146: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	99,  // 147: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	30,  // 148: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	99,  // 149: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	99,  // 150: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	54,  // 151: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	104, // 152: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	105, // 153: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	103, // 154: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
+	103, // 155: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
+	109, // 156: fleetwave.v1.Notice.pin:type_name -> fleetwave.v1.PinStatus
+	99,  // 157: fleetwave.v1.Pin.release:type_name -> fleetwave.v1.Release
+	54,  // 158: fleetwave.v1.Pin.since:type_name -> fleetwave.v1.Stamp
+	94,  // 159: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	54,  // 160: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	110, // 161: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
+	56,  // 162: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
+	111, // 163: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
+	103, // 164: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	54,  // 165: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
+	45,  // 166: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
+	112, // 167: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	104, // 168: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	99,  // 169: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	170, // [170:170] is the sub-list for method output_type
+	170, // [170:170] is the sub-list for method input_type
+	170, // [170:170] is the sub-list for extension type_name
+	170, // [170:170] is the sub-list for extension extendee
+	0,   // [0:170] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -7189,6 +7239,7 @@ func file_log_proto_init() {
 	file_shards_proto_init()
 	file_control_proto_init()
 	file_fleet_proto_init()
+	file_restart_proto_init()
 	file_log_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_BeginTerm)(nil),
 		(*Command_MergeMemberList)(nil),
@@ -7248,6 +7299,8 @@ func file_log_proto_init() {
 		(*Command_Fail)(nil),
 		(*Command_Rollback)(nil),
 		(*Command_Steer)(nil),
+		(*Command_Restart)(nil),
+		(*Command_BeginRestart)(nil),
 		(*Command_Notified)(nil),
 		(*Command_LiftBar)(nil),
 		(*Command_GroupCanaries)(nil),

@@ -84,6 +84,8 @@ const (
 	ControlLiftBarProcedure = "/fleetwave.v1.Control/LiftBar"
 	// ControlSteerProcedure is the fully-qualified name of the Control's Steer RPC.
 	ControlSteerProcedure = "/fleetwave.v1.Control/Steer"
+	// ControlRestartProcedure is the fully-qualified name of the Control's Restart RPC.
+	ControlRestartProcedure = "/fleetwave.v1.Control/Restart"
 	// ControlApproveProcedure is the fully-qualified name of the Control's Approve RPC.
 	ControlApproveProcedure = "/fleetwave.v1.Control/Approve"
 	// ControlGetCommitProcedure is the fully-qualified name of the Control's GetCommit RPC.
@@ -128,6 +130,8 @@ const (
 	ControlFinishUpgradeProcedure = "/fleetwave.v1.Control/FinishUpgrade"
 	// ControlListAuditProcedure is the fully-qualified name of the Control's ListAudit RPC.
 	ControlListAuditProcedure = "/fleetwave.v1.Control/ListAudit"
+	// ControlListEventsProcedure is the fully-qualified name of the Control's ListEvents RPC.
+	ControlListEventsProcedure = "/fleetwave.v1.Control/ListEvents"
 	// ControlGetKeyUseProcedure is the fully-qualified name of the Control's GetKeyUse RPC.
 	ControlGetKeyUseProcedure = "/fleetwave.v1.Control/GetKeyUse"
 	// ControlChangeControllerProcedure is the fully-qualified name of the Control's ChangeController
@@ -222,6 +226,8 @@ type ControlClient interface {
 	// Lifts the bar on a build that an admin says was not at fault. The build runs again only through a new rollout.
 	LiftBar(context.Context, *api.LiftBarRequest) (*api.Done, error)
 	Steer(context.Context, *api.SteerRequest) (*api.Rollout, error)
+	// Replaces programs by fresh ones of the same release, in the service's waves, as soon as no other rollout is running.
+	Restart(context.Context, *api.RestartRequest) (*api.RestartResponse, error)
 	// Approves a release that is waiting at a stage's gate. It answers with the release's success in the stage before.
 	Approve(context.Context, *api.ApproveRequest) (*api.Rollout, error)
 	GetCommit(context.Context, *api.GetCommitRequest) (*api.GetCommitResponse, error)
@@ -261,6 +267,8 @@ type ControlClient interface {
 	// counted host has the leader's release as its package, its agent and its supervisors, and no older server is connected.
 	FinishUpgrade(context.Context, *api.FinishUpgradeRequest) (*api.Done, error)
 	ListAudit(context.Context, *api.ListAuditRequest) (*api.ListAuditResponse, error)
+	// Lists orders, the steps of rollouts and canary runs, and what has happened on hosts, in order of time.
+	ListEvents(context.Context, *api.ListEventsRequest) (*api.ListEventsResponse, error)
 	// Says whether the caller has used an order's key. Whatever it orders with a used key changes nothing.
 	GetKeyUse(context.Context, *api.GetKeyUseRequest) (*api.GetKeyUseResponse, error)
 	// Puts a controller in the member list, gives it a vote, or takes both away.
@@ -414,6 +422,12 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(controlMethods.ByName("Steer")),
 			connect.WithClientOptions(opts...),
 		),
+		restart: connect.NewClient[api.RestartRequest, api.RestartResponse](
+			httpClient,
+			baseURL+ControlRestartProcedure,
+			connect.WithSchema(controlMethods.ByName("Restart")),
+			connect.WithClientOptions(opts...),
+		),
 		approve: connect.NewClient[api.ApproveRequest, api.Rollout](
 			httpClient,
 			baseURL+ControlApproveProcedure,
@@ -546,6 +560,12 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(controlMethods.ByName("ListAudit")),
 			connect.WithClientOptions(opts...),
 		),
+		listEvents: connect.NewClient[api.ListEventsRequest, api.ListEventsResponse](
+			httpClient,
+			baseURL+ControlListEventsProcedure,
+			connect.WithSchema(controlMethods.ByName("ListEvents")),
+			connect.WithClientOptions(opts...),
+		),
 		getKeyUse: connect.NewClient[api.GetKeyUseRequest, api.GetKeyUseResponse](
 			httpClient,
 			baseURL+ControlGetKeyUseProcedure,
@@ -642,6 +662,7 @@ type controlClient struct {
 	rollback         *connect.Client[api.RollbackRequest, api.Rollout]
 	liftBar          *connect.Client[api.LiftBarRequest, api.Done]
 	steer            *connect.Client[api.SteerRequest, api.Rollout]
+	restart          *connect.Client[api.RestartRequest, api.RestartResponse]
 	approve          *connect.Client[api.ApproveRequest, api.Rollout]
 	getCommit        *connect.Client[api.GetCommitRequest, api.GetCommitResponse]
 	listCommits      *connect.Client[api.ListCommitsRequest, api.ListCommitsResponse]
@@ -664,6 +685,7 @@ type controlClient struct {
 	setLimits        *connect.Client[api.SetLimitsRequest, api.Done]
 	finishUpgrade    *connect.Client[api.FinishUpgradeRequest, api.Done]
 	listAudit        *connect.Client[api.ListAuditRequest, api.ListAuditResponse]
+	listEvents       *connect.Client[api.ListEventsRequest, api.ListEventsResponse]
 	getKeyUse        *connect.Client[api.GetKeyUseRequest, api.GetKeyUseResponse]
 	changeController *connect.Client[api.ChangeControllerRequest, api.Done]
 	handOver         *connect.Client[api.HandOverRequest, api.Done]
@@ -843,6 +865,15 @@ func (c *controlClient) LiftBar(ctx context.Context, req *api.LiftBarRequest) (*
 // Steer calls fleetwave.v1.Control.Steer.
 func (c *controlClient) Steer(ctx context.Context, req *api.SteerRequest) (*api.Rollout, error) {
 	response, err := c.steer.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Restart calls fleetwave.v1.Control.Restart.
+func (c *controlClient) Restart(ctx context.Context, req *api.RestartRequest) (*api.RestartResponse, error) {
+	response, err := c.restart.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1047,6 +1078,15 @@ func (c *controlClient) ListAudit(ctx context.Context, req *api.ListAuditRequest
 	return nil, err
 }
 
+// ListEvents calls fleetwave.v1.Control.ListEvents.
+func (c *controlClient) ListEvents(ctx context.Context, req *api.ListEventsRequest) (*api.ListEventsResponse, error) {
+	response, err := c.listEvents.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetKeyUse calls fleetwave.v1.Control.GetKeyUse.
 func (c *controlClient) GetKeyUse(ctx context.Context, req *api.GetKeyUseRequest) (*api.GetKeyUseResponse, error) {
 	response, err := c.getKeyUse.CallUnary(ctx, connect.NewRequest(req))
@@ -1179,6 +1219,8 @@ type ControlHandler interface {
 	// Lifts the bar on a build that an admin says was not at fault. The build runs again only through a new rollout.
 	LiftBar(context.Context, *api.LiftBarRequest) (*api.Done, error)
 	Steer(context.Context, *api.SteerRequest) (*api.Rollout, error)
+	// Replaces programs by fresh ones of the same release, in the service's waves, as soon as no other rollout is running.
+	Restart(context.Context, *api.RestartRequest) (*api.RestartResponse, error)
 	// Approves a release that is waiting at a stage's gate. It answers with the release's success in the stage before.
 	Approve(context.Context, *api.ApproveRequest) (*api.Rollout, error)
 	GetCommit(context.Context, *api.GetCommitRequest) (*api.GetCommitResponse, error)
@@ -1218,6 +1260,8 @@ type ControlHandler interface {
 	// counted host has the leader's release as its package, its agent and its supervisors, and no older server is connected.
 	FinishUpgrade(context.Context, *api.FinishUpgradeRequest) (*api.Done, error)
 	ListAudit(context.Context, *api.ListAuditRequest) (*api.ListAuditResponse, error)
+	// Lists orders, the steps of rollouts and canary runs, and what has happened on hosts, in order of time.
+	ListEvents(context.Context, *api.ListEventsRequest) (*api.ListEventsResponse, error)
 	// Says whether the caller has used an order's key. Whatever it orders with a used key changes nothing.
 	GetKeyUse(context.Context, *api.GetKeyUseRequest) (*api.GetKeyUseResponse, error)
 	// Puts a controller in the member list, gives it a vote, or takes both away.
@@ -1367,6 +1411,12 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(controlMethods.ByName("Steer")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlRestartHandler := connect.NewUnaryHandlerSimple(
+		ControlRestartProcedure,
+		svc.Restart,
+		connect.WithSchema(controlMethods.ByName("Restart")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlApproveHandler := connect.NewUnaryHandlerSimple(
 		ControlApproveProcedure,
 		svc.Approve,
@@ -1499,6 +1549,12 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(controlMethods.ByName("ListAudit")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlListEventsHandler := connect.NewUnaryHandlerSimple(
+		ControlListEventsProcedure,
+		svc.ListEvents,
+		connect.WithSchema(controlMethods.ByName("ListEvents")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlGetKeyUseHandler := connect.NewUnaryHandlerSimple(
 		ControlGetKeyUseProcedure,
 		svc.GetKeyUse,
@@ -1611,6 +1667,8 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlLiftBarHandler.ServeHTTP(w, r)
 		case ControlSteerProcedure:
 			controlSteerHandler.ServeHTTP(w, r)
+		case ControlRestartProcedure:
+			controlRestartHandler.ServeHTTP(w, r)
 		case ControlApproveProcedure:
 			controlApproveHandler.ServeHTTP(w, r)
 		case ControlGetCommitProcedure:
@@ -1655,6 +1713,8 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlFinishUpgradeHandler.ServeHTTP(w, r)
 		case ControlListAuditProcedure:
 			controlListAuditHandler.ServeHTTP(w, r)
+		case ControlListEventsProcedure:
+			controlListEventsHandler.ServeHTTP(w, r)
 		case ControlGetKeyUseProcedure:
 			controlGetKeyUseHandler.ServeHTTP(w, r)
 		case ControlChangeControllerProcedure:
@@ -1764,6 +1824,10 @@ func (UnimplementedControlHandler) Steer(context.Context, *api.SteerRequest) (*a
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Steer is not implemented"))
 }
 
+func (UnimplementedControlHandler) Restart(context.Context, *api.RestartRequest) (*api.RestartResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Restart is not implemented"))
+}
+
 func (UnimplementedControlHandler) Approve(context.Context, *api.ApproveRequest) (*api.Rollout, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Approve is not implemented"))
 }
@@ -1850,6 +1914,10 @@ func (UnimplementedControlHandler) FinishUpgrade(context.Context, *api.FinishUpg
 
 func (UnimplementedControlHandler) ListAudit(context.Context, *api.ListAuditRequest) (*api.ListAuditResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.ListAudit is not implemented"))
+}
+
+func (UnimplementedControlHandler) ListEvents(context.Context, *api.ListEventsRequest) (*api.ListEventsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.ListEvents is not implemented"))
 }
 
 func (UnimplementedControlHandler) GetKeyUse(context.Context, *api.GetKeyUseRequest) (*api.GetKeyUseResponse, error) {

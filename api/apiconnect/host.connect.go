@@ -40,6 +40,8 @@ const (
 const (
 	// HostGetProgramLogProcedure is the fully-qualified name of the Host's GetProgramLog RPC.
 	HostGetProgramLogProcedure = "/fleetwave.v1.Host/GetProgramLog"
+	// HostSearchProgramLogProcedure is the fully-qualified name of the Host's SearchProgramLog RPC.
+	HostSearchProgramLogProcedure = "/fleetwave.v1.Host/SearchProgramLog"
 	// HostGetContainmentProcedure is the fully-qualified name of the Host's GetContainment RPC.
 	HostGetContainmentProcedure = "/fleetwave.v1.Host/GetContainment"
 	// GoalsGetGoalProcedure is the fully-qualified name of the Goals's GetGoal RPC.
@@ -49,6 +51,7 @@ const (
 // HostClient is a client for the fleetwave.v1.Host service.
 type HostClient interface {
 	GetProgramLog(context.Context, *api.ProgramLogRequest) (*api.ProgramLog, error)
+	SearchProgramLog(context.Context, *api.SearchLogRequest) (*api.SearchLogResponse, error)
 	GetContainment(context.Context, *api.ContainmentRequest) (*api.Containment, error)
 }
 
@@ -69,6 +72,12 @@ func NewHostClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 			connect.WithSchema(hostMethods.ByName("GetProgramLog")),
 			connect.WithClientOptions(opts...),
 		),
+		searchProgramLog: connect.NewClient[api.SearchLogRequest, api.SearchLogResponse](
+			httpClient,
+			baseURL+HostSearchProgramLogProcedure,
+			connect.WithSchema(hostMethods.ByName("SearchProgramLog")),
+			connect.WithClientOptions(opts...),
+		),
 		getContainment: connect.NewClient[api.ContainmentRequest, api.Containment](
 			httpClient,
 			baseURL+HostGetContainmentProcedure,
@@ -80,13 +89,23 @@ func NewHostClient(httpClient connect.HTTPClient, baseURL string, opts ...connec
 
 // hostClient implements HostClient.
 type hostClient struct {
-	getProgramLog  *connect.Client[api.ProgramLogRequest, api.ProgramLog]
-	getContainment *connect.Client[api.ContainmentRequest, api.Containment]
+	getProgramLog    *connect.Client[api.ProgramLogRequest, api.ProgramLog]
+	searchProgramLog *connect.Client[api.SearchLogRequest, api.SearchLogResponse]
+	getContainment   *connect.Client[api.ContainmentRequest, api.Containment]
 }
 
 // GetProgramLog calls fleetwave.v1.Host.GetProgramLog.
 func (c *hostClient) GetProgramLog(ctx context.Context, req *api.ProgramLogRequest) (*api.ProgramLog, error) {
 	response, err := c.getProgramLog.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SearchProgramLog calls fleetwave.v1.Host.SearchProgramLog.
+func (c *hostClient) SearchProgramLog(ctx context.Context, req *api.SearchLogRequest) (*api.SearchLogResponse, error) {
+	response, err := c.searchProgramLog.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -105,6 +124,7 @@ func (c *hostClient) GetContainment(ctx context.Context, req *api.ContainmentReq
 // HostHandler is an implementation of the fleetwave.v1.Host service.
 type HostHandler interface {
 	GetProgramLog(context.Context, *api.ProgramLogRequest) (*api.ProgramLog, error)
+	SearchProgramLog(context.Context, *api.SearchLogRequest) (*api.SearchLogResponse, error)
 	GetContainment(context.Context, *api.ContainmentRequest) (*api.Containment, error)
 }
 
@@ -121,6 +141,12 @@ func NewHostHandler(svc HostHandler, opts ...connect.HandlerOption) (string, htt
 		connect.WithSchema(hostMethods.ByName("GetProgramLog")),
 		connect.WithHandlerOptions(opts...),
 	)
+	hostSearchProgramLogHandler := connect.NewUnaryHandlerSimple(
+		HostSearchProgramLogProcedure,
+		svc.SearchProgramLog,
+		connect.WithSchema(hostMethods.ByName("SearchProgramLog")),
+		connect.WithHandlerOptions(opts...),
+	)
 	hostGetContainmentHandler := connect.NewUnaryHandlerSimple(
 		HostGetContainmentProcedure,
 		svc.GetContainment,
@@ -131,6 +157,8 @@ func NewHostHandler(svc HostHandler, opts ...connect.HandlerOption) (string, htt
 		switch r.URL.Path {
 		case HostGetProgramLogProcedure:
 			hostGetProgramLogHandler.ServeHTTP(w, r)
+		case HostSearchProgramLogProcedure:
+			hostSearchProgramLogHandler.ServeHTTP(w, r)
 		case HostGetContainmentProcedure:
 			hostGetContainmentHandler.ServeHTTP(w, r)
 		default:
@@ -144,6 +172,10 @@ type UnimplementedHostHandler struct{}
 
 func (UnimplementedHostHandler) GetProgramLog(context.Context, *api.ProgramLogRequest) (*api.ProgramLog, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Host.GetProgramLog is not implemented"))
+}
+
+func (UnimplementedHostHandler) SearchProgramLog(context.Context, *api.SearchLogRequest) (*api.SearchLogResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Host.SearchProgramLog is not implemented"))
 }
 
 func (UnimplementedHostHandler) GetContainment(context.Context, *api.ContainmentRequest) (*api.Containment, error) {

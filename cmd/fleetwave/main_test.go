@@ -62,6 +62,8 @@ func scriptParams(files ...string) testscript.Params {
 			"keeps-serving": keepsServing, "kept-serving": keptServing,
 			// This is in forge_test.go.
 			"forge": startForge,
+			// This is in liveupgrade_test.go.
+			"load-every-host": load,
 			// These are in signals_test.go.
 			"clients": clients, "prometheus": startPrometheus,
 		},

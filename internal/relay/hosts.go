@@ -23,6 +23,8 @@ type hostConn struct {
 	conn  *wire.Conn
 	// maxBytes limits the next message. Only the reader uses it.
 	maxBytes int
+	// eventPace is nil until the host has sent an event. Only the reader uses it.
+	eventPace *rate.Limiter
 
 	// The rest is under the relay's lock.
 	link *relaydriver.HostLink
@@ -72,6 +74,7 @@ func (r *relay) serveHost(ctx context.Context, conn *wire.Conn) {
 			r.log.Warn("disconnecting a host", "host", conn.Peer().Name, "reason", err)
 			return
 		}
+		h.takeEvents(m.Events)
 	}
 }
 

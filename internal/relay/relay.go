@@ -1,5 +1,5 @@
 // Package relay stands between a region's hosts and the leader. Goals and permits go down to the hosts, and their reports
-// come up as aggregates. A relay stores nothing, so a host may use any relay, and one that restarts has lost nothing.
+// come up as aggregates. A relay stores nothing that a decision needs, so a host may use any relay, and any may be replaced.
 //
 // Package aggregate decides what to send and package relaydriver carries that out. This package adds the sockets.
 package relay
@@ -19,6 +19,7 @@ import (
 	"github.com/fleetwave/fleetwave/api/apiconnect"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/relay/aggregate"
+	"github.com/fleetwave/fleetwave/internal/relay/eventlog"
 	"github.com/fleetwave/fleetwave/internal/relay/relaydriver"
 	"github.com/fleetwave/fleetwave/internal/relay/statusapi"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
@@ -50,6 +51,7 @@ type relay struct {
 	id      *identity.Identity
 	log     *slog.Logger
 	board   *statusapi.Board
+	events  *eventlog.Log
 	running sync.WaitGroup
 
 	mu     sync.Mutex
@@ -81,6 +83,8 @@ func Serve(ctx context.Context, cfg Config, server *wire.Server) error {
 		}
 	}
 
+	r.openEvents()
+	r.running.Go(func() { r.saveEvents(ctx) })
 	hosts := server.Stream(wire.HostLink, api.Role_ROLE_HOST)
 	cfg.Metrics.AddRole(r.measure)
 	server.HTTP(r.statusAPI())
@@ -146,9 +150,12 @@ func (r *relay) statusAPI() http.Handler {
 		r.locked(func(time.Duration) { goal = r.driver.Goal(service) })
 		return goal
 	}))
+	mux.Handle(r.eventsHandler())
 	refuse := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		if !fleet.IsOperator(wire.Caller(req.Context()).GetRole()) {
+		role := wire.Caller(req.Context()).GetRole()
+		forEvents := role == api.Role_ROLE_CONTROLLER && req.URL.Path == apiconnect.RelayEventsListHostEventsProcedure
+		if !fleet.IsOperator(role) && !forEvents {
 			_ = refuse.Write(w, req, wire.Refusal(connect.CodePermissionDenied,
 				errors.New("status is for operators: use an identity with the role view, deploy or admin")))
 			return

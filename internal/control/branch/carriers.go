@@ -29,7 +29,7 @@ func (br *Branch) RunningCarrier(c *api.Commit) *api.Rollout {
 func (br *Branch) WithdrawnCarrier(c *api.Commit) (carrier *api.Rollout) {
 	for _, r := range slices.Backward(br.Rollouts) {
 		// A service that has been deleted keeps its rollouts, and numbers its commits afresh.
-		if r.Withdrawal == nil || r.Accepted.GetFleetMs() < c.Seen.GetFleetMs() {
+		if r.Withdrawal == nil && r.Restart == "" || r.Accepted.GetFleetMs() < c.Seen.GetFleetMs() {
 			break
 		}
 		if r.ToSeq >= c.Seq && !slices.Contains(r.Release.Without, c.Id) {

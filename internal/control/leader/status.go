@@ -80,6 +80,7 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 		Incident: proto.CloneOf(cmp.Or(svc.Incident(api.Incident_KIND_PROGRAMS), svc.Incident(api.Incident_KIND_BUILDS))),
 	}
 	status.Shortage = proto.CloneOf(s.shortage(svc))
+	status.Restart = svc.DescribeRestart()
 	status.LacksReplace, status.Pins = svc.LacksReplace(), s.pins(svc)
 	status.Hotfixes = svc.DescribeHotfixes()
 	s.addWhatWaitsDoNotShow(status, svc)
@@ -238,7 +239,9 @@ func (s statusReader) hostSets(svc *state.Service) hostSets {
 
 func (s statusReader) hostSetsIn(svc *state.Service, stage int, release *api.Release) hostSets {
 	members := svc.CountedIn(stage)
-	if r := svc.Running(); r != nil {
+	if r := svc.Running(); fleet.IsRestart(r) {
+		members = fleet.Hosts(r.CountedHosts)
+	} else if r != nil {
 		members.Or(fleet.Hosts(r.CountedHosts))
 	}
 	of := func(kind api.Fact_Kind, subject string) *roaring.Bitmap {

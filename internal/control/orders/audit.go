@@ -58,6 +58,13 @@ func (l *Ledger) AuditPage(token string, limit int) (*api.ListAuditResponse, err
 	return page, nil
 }
 
+// RecordAbout has the records that follow be about a command's service, if it has one.
+func (l *Ledger) RecordAbout(cmd *api.Command) { l.service = serviceOf(cmd) }
+
+func serviceOf(cmd *api.Command) string {
+	return cmp.Or(cmd.Service, cmd.GetSetSecret().GetService(), cmd.GetDeleteSecret().GetService())
+}
+
 // Record adds a sentence to the audit record, under the name of its author.
 func (l *Ledger) Record(by, format string, args ...any) {
 	l.data.Audit = l.trimAudit(append(l.data.Audit, l.newRecord(by, format, args...)), KeptAuditRecords)
@@ -70,7 +77,7 @@ func (l *Ledger) RecordRoutine(by, format string, args ...any) {
 
 func (l *Ledger) newRecord(by, format string, args ...any) *api.AuditRecord {
 	l.recordsMade++
-	return &api.AuditRecord{At: l.data.Now, By: by, What: fleet.Line(fmt.Sprintf(format, args...), rejection.MaxSentenceBytes)}
+	return &api.AuditRecord{At: l.data.Now, By: by, Service: l.service, What: fleet.Line(fmt.Sprintf(format, args...), rejection.MaxSentenceBytes)}
 }
 
 // trimAudit makes room for a hundredth more records, if there are too many. Old ones go first, and then the oldest of whoever has the

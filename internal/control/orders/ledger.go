@@ -17,6 +17,8 @@ import (
 type Ledger struct {
 	data        *api.Snapshot
 	recordsMade uint64
+	// service is the one that the command being applied is about, if any.
+	service string
 }
 
 // NewLedger takes over a snapshot.

@@ -2,7 +2,6 @@ package orders
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"hash/crc32"
 	"slices"
@@ -131,7 +130,7 @@ func BeginReceipt(cmd *api.Command) *api.OrderReceipt {
 
 // Describe names an order in a few words, such as "start rollout, for search".
 func Describe(cmd *api.Command) string {
-	service := cmp.Or(cmd.Service, cmd.GetSetSecret().GetService(), cmd.GetDeleteSecret().GetService())
+	service := serviceOf(cmd)
 	return fleet.Line(strings.ReplaceAll(string(kindOf(cmd).Name()), "_", " ")+fleet.Suffix(", for ", service), maxOrderNameBytes)
 }
 

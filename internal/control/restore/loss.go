@@ -25,6 +25,7 @@ const (
 // NoteLoss has a service wait for that order. It also freezes it, since a freeze or a bar may be among what was lost.
 func (k Keeper) NoteLoss(fromBackup bool) {
 	k.DespiteFreezeSequence = 0
+	k.Restart = nil // It may have been carried out, or cancelled.
 	if h := k.PendingHotfix(); h != nil {
 		h.Failure = whyForgotten
 	}
@@ -51,7 +52,7 @@ func (k Keeper) AwaitOperator() bool {
 // CheckNoLoss refuses the orders that would seem to move hosts, while those get no goal.
 func (k Keeper) CheckNoLoss(cmd *api.Command) error {
 	switch cmd.Kind.(type) {
-	case *api.Command_StartRollout, *api.Command_Rollback, *api.Command_Steer, *api.Command_Thaw, *api.Command_Pin, *api.Command_Unpin,
+	case *api.Command_StartRollout, *api.Command_Restart, *api.Command_Rollback, *api.Command_Steer, *api.Command_Thaw, *api.Command_Pin, *api.Command_Unpin,
 		*api.Command_Hotfix:
 		if k.Loss != nil {
 			return rejection.Conflictf("the controllers may have lost decisions about %s: first say what its hosts are to run, with `fleetwave keep %[1]s`", k.Name())

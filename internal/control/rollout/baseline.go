@@ -39,7 +39,7 @@ func (p *progress) inheritedBaseline() *api.Baseline {
 	hasCommand := slices.ContainsFunc(p.Policy.Comparisons, func(c *api.Comparison) bool { return len(c.Command) > 0 })
 	longest := LookBack(p.Policy)
 	for _, r := range slices.Backward(p.svc.Rollouts) {
-		if r.StageIndex != p.StageIndex || r.Ending == nil {
+		if r.StageIndex != p.StageIndex || r.Ending == nil || fleet.IsRestart(r) {
 			continue
 		}
 		succeeded := r.Ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED
@@ -59,7 +59,7 @@ func lastSwitch(svc *state.Service, stage uint32) (at time.Duration, back bool) 
 	for _, r := range slices.Backward(svc.Rollouts) {
 		_, gaveWay := svc.GaveWayAt(r)
 		switch {
-		case r.StageIndex != stage || r.Ending == nil:
+		case r.StageIndex != stage || r.Ending == nil || fleet.IsRestart(r):
 		case r.Ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED && r.Withdrawal == nil:
 			if back {
 				return at, true

@@ -30,6 +30,7 @@ func (s *State) rolloutOnRecord(id string) *api.Rollout {
 // carryOutOnRecord sees to it that every order of an operator's is recorded, even one that has no sentence of its own.
 func (s *State) carryOutOnRecord(cmd *api.Command) Result {
 	before := s.RecordsMade()
+	s.RecordAbout(cmd)
 	result := s.carryOut(cmd)
 	isMachine := cmd.By == "" || slices.Contains(machineRoles, s.Node(cmd.By).GetRole())
 	if result.Err == nil && s.RecordsMade() == before && !isMachine {

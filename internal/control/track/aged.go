@@ -59,7 +59,7 @@ func (tr *Track) successes() []*api.Release {
 		listed[r.Sequence] = true
 	}
 	for _, r := range slices.Backward(tr.Rollouts) {
-		if r.Ending != nil && !isUndone(r) && !listed[r.Release.Sequence] {
+		if r.Ending != nil && !isUndone(r) && !fleet.IsRestart(r) && !listed[r.Release.Sequence] {
 			all, listed[r.Release.Sequence] = append(all, r.Release), true
 		}
 	}

@@ -20,6 +20,11 @@ func (tr Editor) Apply(cmd *api.Command) (*api.Rollout, error) {
 		return tr.rotate(kind.Rotate)
 	case *api.Command_StartRollout:
 		return tr.shipOnOrder(cmd, kind.StartRollout)
+		return tr.startRollout(cmd, kind.StartRollout)
+	case *api.Command_Restart:
+		return nil, tr.orderRestart(cmd, kind.Restart)
+	case *api.Command_BeginRestart:
+		return tr.beginRestart(kind.BeginRestart)
 	case *api.Command_OpenWave:
 		return nil, tr.openWave(kind.OpenWave)
 	case *api.Command_ReachWave:
@@ -114,5 +119,6 @@ func (tr Editor) Clear() {
 	tr.DropReleases(func(*api.Release) bool { return true })
 	tr.editBranch().Clear()
 	tr.DeferredHosts, tr.DrainedHosts = nil, nil
+	tr.Restart = nil
 	tr.Changes, tr.Recalls, tr.Turns, tr.EarlyWaves, tr.Pins = nil, nil, nil, nil, nil
 }

@@ -34,7 +34,9 @@ func (tr *Track) assignments() []*api.Assignment {
 	assignments := append(tr.pinAssignments(), tr.canaryAssignments()...)
 	for stage := range tr.LastStage() + 1 {
 		assignments = append(assignments, tr.turnAssignments(stage)...)
-		if r := tr.Running(); len(r.GetWaves()) > 0 && int(r.StageIndex) == stage {
+		if r := tr.Running(); len(r.GetWaves()) > 0 && int(r.StageIndex) == stage && fleet.IsRestart(r) {
+			assignments = append(assignments, tr.restartAssignment(r))
+		} else if len(r.GetWaves()) > 0 && int(r.StageIndex) == stage {
 			assignments = append(assignments, tr.waveAssignment(r))
 			if InLastWave(r) {
 				continue // This also gives the last wave a goal of its own if an earlier wave already had every host.

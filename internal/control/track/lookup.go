@@ -87,7 +87,7 @@ func (l lookup) meantByRollback(stage string) (*api.Rollout, error) {
 	var newest *api.Rollout
 	shippedSince, justNamed := false, l.justStopped()
 	for _, r := range slices.Backward(l.Rollouts) {
-		if stage != "" && r.Stage != stage {
+		if stage != "" && r.Stage != stage || fleet.IsRestart(r) {
 			continue
 		}
 		newest = cmp.Or(newest, r)

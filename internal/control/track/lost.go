@@ -17,9 +17,10 @@ func (tr *Track) AppliedSinceLoss() bool {
 // SucceedAsLost ends the running rollout as a success that only a goal has shown.
 func (tr Editor) SucceedAsLost() {
 	r := tr.Running()
-	tr.end(tr.lostSuccess())
-	tr.recordSuccess(r)
-	tr.markShipped(r)
+	if tr.end(tr.lostSuccess()); r.Restart == "" {
+		tr.recordSuccess(r)
+		tr.markShipped(r)
+	}
 }
 
 // AddLostSuccess puts a rollout on record that only a goal has shown to have succeeded.

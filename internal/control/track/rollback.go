@@ -25,6 +25,9 @@ func (tr Editor) rollback(cmd *api.Command, req *api.RollbackRequest) (*api.Roll
 	if err := checkOneAim(req); err != nil {
 		return nil, err
 	}
+	if err := tr.checkIsNoRestart(req.Rollout); err != nil {
+		return nil, err
+	}
 	if named := tr.Rollout(req.Rollout); req.StopFirst && req.To == "" && named != nil && isUndone(named) {
 		tr.orderStopFirst(cmd, named)
 		return named, nil

@@ -36,7 +36,7 @@ func (tr *Track) inForce(stageName string) (r *api.Rollout, err error) {
 			return nil, err
 		}
 	}
-	if r := tr.Running(); r != nil && (stageName == "" || int(r.StageIndex) == stage) {
+	if r := tr.runningRelease(); r != nil && (stageName == "" || int(r.StageIndex) == stage) {
 		return r, nil
 	}
 	if r = tr.Rollout(tr.StableIn(stage).GetRollout()); r == nil {

@@ -90,10 +90,10 @@ func (tr Editor) startRollout(cmd *api.Command, req *api.StartRolloutRequest) (*
 			tr.Name(), tr.FrozenBecause)
 	case tr.checkEndsNoRotation() != nil:
 		return nil, tr.checkEndsNoRotation()
-	case running.GetStageIndex() > 0 && !fleet.IsRotation(running):
+	case running.GetStageIndex() > 0 && !fleet.IsRotation(running) && !fleet.IsRestart(running):
 		return nil, rejection.Conflictf("rollout %[1]s is taking an older release to stage %[2]s, and is not to be overtaken: "+
 			"wait for it with `fleetwave watch %[1]s`, or abort it", running.Id, running.Stage)
-	case running != nil && req.IfIdle && !(running.SettingsOnly && running.OrderedBy == cmd.By):
+	case running != nil && req.IfIdle && !(running.SettingsOnly && !fleet.IsRestart(running) && running.OrderedBy == cmd.By):
 		return nil, rejection.Conflictf("rollout %s of %s is still running", running.Id, tr.Name())
 	}
 	// An order can come before the leader has put a new host in its stage. The rollout must count that host all the same.
@@ -289,6 +289,7 @@ func (tr Editor) openWave(open *api.OpenWave) error {
 		}
 		if wave == 0 {
 			tr.beginTurns(r)
+			tr.narrowTurns(r)
 		} else if tr.registry.NotesHosts() {
 			notes := editNotes(r)
 			notes.FinishedWaves = append(notes.FinishedWaves, tr.WaveHosts)
@@ -362,6 +363,10 @@ func (tr Editor) succeed(cmd *api.Command, success *api.Succeed) error {
 		})
 	}
 	tr.end(ending)
+	if fleet.IsRestart(r) {
+		tr.editBranch().NoteSuccessInIncident(proven, roaring.AndNot(tr.Countable(), counted), OpenWave(r).Opened.FleetMs)
+		return nil
+	}
 	if !tr.recordRotation(r) {
 		tr.recordSuccess(r)
 	}
@@ -386,6 +391,8 @@ func (tr Editor) fail(cmd *api.Command, failure *api.Fail) error {
 	}
 	hosts, err := fleet.DecodeHosts(failure.FailedHosts)
 	switch cause, opened := failure.Cause, len(r.Waves) > 0; {
+	case cause == api.Cause_CAUSE_VERDICT && opened && fleet.IsRestart(r):
+		tr.EndRolledBack(cmd.Decided, cause, failure.Reason)
 	case cause == api.Cause_CAUSE_VERDICT && opened:
 		tr.withdraw(withdrawal{
 			bad: r, cause: cause, reason: failure.Reason, decided: cmd.Decided, by: byVerdictIn + r.Stage, comment: failure.Reason,
@@ -416,7 +423,7 @@ func (tr Editor) fail(cmd *api.Command, failure *api.Fail) error {
 // to the stable release at once.
 func (tr Editor) EndRolledBack(decided *api.Stamp, cause api.Cause, reason string) {
 	r := tr.Running()
-	if stage := int(r.StageIndex); len(r.Waves) > 0 && r.Release.Id != tr.StableIn(stage).GetId() {
+	if stage := int(r.StageIndex); len(r.Waves) > 0 && r.Release.Id != tr.StableIn(stage).GetId() && !fleet.IsRestart(r) {
 		hosts := tr.WaveHosts
 		if InLastWave(r) {
 			hosts = fleet.EncodeHosts(tr.HostsIn(stage))
@@ -441,6 +448,7 @@ func (tr Editor) end(ending *api.Ending) {
 		tr.Turns = nil
 	}
 	tr.EndedIndex = tr.registry.Index()
+	tr.followRestart(r)
 	if ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED {
 		tr.notify(r, "rollout.succeeded")
 	} else {
@@ -489,7 +497,7 @@ func (tr Editor) steer(cmd *api.Command, req *api.SteerRequest) (*api.Rollout, e
 		// The abort of a new build that no host has run says nothing of the settings that it carries.
 		if fleet.IsRotation(r) {
 			tr.abortRotation(r, cmd.By)
-		} else if r.StageIndex == 0 && r.Previous != nil && (len(r.Waves) > 0 || r.Release.Build == r.Previous.Build) {
+		} else if r.StageIndex == 0 && r.Previous != nil && !fleet.IsRestart(r) && (len(r.Waves) > 0 || r.Release.Build == r.Previous.Build) {
 			tr.rejectChanges(tr.changesIn(r.Release.Sequence-1, r.Release), r, true)
 		}
 		if r.ChosenBecause != "" {

@@ -404,7 +404,7 @@ func hasChange(r *api.Release, c *api.SettingsChange) bool {
 
 // newestRelease returns the release that the first stage is getting, or else has, or nil.
 func (tr *Track) newestRelease() *api.Release {
-	if r := tr.Running(); r != nil && r.StageIndex == 0 {
+	if r := tr.runningRelease(); r != nil && r.StageIndex == 0 {
 		return r.Release
 	}
 	return tr.Stable()

@@ -106,7 +106,7 @@ func (tr *Track) correctedDuringSoak(stage int, release *api.Release) bool {
 
 // keepPauseOf freezes the service if a paused rollout has ended, and its release would go out again by itself.
 func (tr Editor) keepPauseOf(r *api.Rollout) {
-	if r.PausedBy != "" && (r.ChosenBecause != "" || r.SettingsOnly || r.Release.Commit != "") {
+	if r.PausedBy != "" && !fleet.IsRestart(r) && (r.ChosenBecause != "" || r.SettingsOnly || r.Release.Commit != "") {
 		tr.editBranch().AddFreeze("", fmt.Sprintf("rollout %s ended while it was paused by %s", r.Id, r.PausedBy))
 	}
 }

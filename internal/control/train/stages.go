@@ -85,6 +85,9 @@ func (t *Train) SoakEnds(svc *state.Service, stage int, w *api.WaitingRelease) t
 
 // StartNext decides what a service does when no rollout is running.
 func (t *Train) StartNext(svc *state.Service) rollout.Decision {
+	if svc.Restart != nil {
+		return rollout.Decision{Command: &api.Command{Kind: &api.Command_BeginRestart{BeginRestart: &api.BeginRestart{Restart: svc.Restart.Id}}}}
+	}
 	d := t.startSecretsOrCode(svc)
 	if len(svc.Queue()) > 0 || svc.UnreadSinceMs != 0 { // Builders and stores move these on, and do not always change the record.
 		d.AgainWithin = rollout.Leisurely

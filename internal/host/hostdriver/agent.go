@@ -94,6 +94,8 @@ type Tracer interface {
 
 // Config is what an Agent works through.
 type Config struct {
+	// TellsEvents has the host tell its relay what happens to programs. A simulation has nobody to read that.
+	TellsEvents bool
 	// LeftToUpgrade, if set, says what must be done on the host before an upgrade can be finished. It must not block.
 	LeftToUpgrade func() []string
 	Env           Environment

@@ -20,6 +20,7 @@ type reports struct {
 	last               []*api.ServiceReport
 	supervisorVersions []string
 	leftToUpgrade      []string
+	events             []event       // those that it has yet to be told
 	sentAt             time.Duration // zero if a whole report is due, as on a new connection
 }
 
@@ -48,7 +49,7 @@ func (a *Agent) report(now time.Duration) (wake time.Duration) {
 	case r.sentAt != 0 && now < r.sentAt+gap && slices.EqualFunc(services, r.last, sameNews):
 	case r.sentAt != 0 && !slices.ContainsFunc(a.services, (*service).isSampled) && slices.Equal(services, r.last):
 		r.sentAt = now
-		a.send(&api.HostToRelay{Repeat: true, Traffic: a.traffic()})
+		a.send(&api.HostToRelay{Repeat: true, Traffic: a.traffic(), Events: a.takeEvents(now)})
 	default:
 		r.number++
 		r.last, r.sentAt = services, now
@@ -56,7 +57,7 @@ func (a *Agent) report(now time.Duration) (wake time.Duration) {
 		for _, service := range services {
 			report.Services = append(report.Services, a.withFlows(service))
 		}
-		a.send(&api.HostToRelay{Report: report, Traffic: a.traffic(), FindsFolders: true})
+		a.send(&api.HostToRelay{Report: report, Traffic: a.traffic(), Events: a.takeEvents(now), FindsFolders: true})
 	}
 	return r.sentAt + gap
 }

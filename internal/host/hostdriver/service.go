@@ -35,6 +35,7 @@ type service struct {
 	verifying  []string
 	saving     bool
 	bottleneck bottleneckMeter
+	programs   programWatch
 
 	// The rest is the outcome of the last step.
 	wakeAt time.Duration
@@ -82,6 +83,7 @@ func (a *Agent) addService(name string, memory *api.HostMemory, goal *api.Goal) 
 		if s.supervisorVersion = ""; state.Version != 0 {
 			s.supervisorVersion = cmp.Or(state.FleetwaveVersion, "unknown")
 		}
+		a.noteEvents(s, state)
 		s.touch().Supervisor(state)
 	})
 	i, _ := a.position(name)

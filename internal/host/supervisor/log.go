@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
 
 const (
@@ -31,9 +32,10 @@ type logFile struct {
 
 	mu sync.Mutex
 	// idle is closed when the last write has ended. The fields below belong to that write until then.
-	idle chan struct{}
-	file *os.File
-	size int64
+	idle  chan struct{}
+	file  *os.File
+	times *logTimes
+	size  int64
 }
 
 func openLog(dir string) *logFile { return &logFile{path: filepath.Join(dir, logName)} }
@@ -79,11 +81,13 @@ func (l *logFile) write(text []byte) {
 		l.file.Close()
 		l.file = nil
 	}
-	if l.file != nil && l.size >= MaxLogBytes {
+	if l.file != nil && max(l.size, l.times.size) >= MaxLogBytes {
 		l.file.Close()
 		l.file = nil
 		if os.Rename(l.path, l.path+olderSuffix) != nil {
 			_ = os.Truncate(l.path, 0)
+		} else if os.Rename(l.path+timesSuffix, l.path+olderSuffix+timesSuffix) != nil {
+			_ = os.Remove(l.path + olderSuffix + timesSuffix)
 		}
 	}
 	if l.file == nil {
@@ -93,7 +97,10 @@ func (l *logFile) write(text []byte) {
 		}
 		l.file = file
 		l.size, _ = file.Seek(0, io.SeekEnd)
+		l.times.close()
+		l.times = openTimes(l.path, l.size == 0)
 	}
+	l.times.mark(l.file, clock.Wall())
 	written, _ := l.file.Write(text)
 	l.size += int64(written)
 }

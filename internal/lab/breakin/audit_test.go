@@ -82,6 +82,7 @@ func TestEveryCallThatChangesAnythingIsInTheAuditRecord(t *testing.T) {
 	})
 	recorded("Pin", "admin +pinned .*"+pinned)
 	recorded("Unpin", "admin +unpinned", "unpin", service)
+	recorded("Restart", "admin +ordered a restart", "restart", service)
 	recorded("Freeze", "admin +froze", "freeze", service, "--reason", "holiday")
 	recorded("Thaw", "admin +thawed", "thaw", service)
 	must(f.admin.SetSecret(t.Context(), &api.SetSecretRequest{Service: service, Name: "db", Value: []byte("hunter2")}))(t)

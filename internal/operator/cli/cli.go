@@ -148,8 +148,8 @@ func (a *app) root() *cobra.Command {
 	group("Ship:", a.initCommand(), a.planCommand(), a.applyCommand(), a.secretCommand(), a.shipCommand(), a.hotfixCommand(),
 		a.publishCommand(), a.watchCommand())
 	group("Inspect:", a.statusCommand(), a.dashboardCommand(), a.whereCommand(), a.historyCommand(), a.showCommand(),
-		a.commitsCommand(), a.hostsCommand(), a.endpointsCommand(), a.logsCommand(), a.auditCommand(), a.doctorCommand())
-	group("Intervene:", slices.Concat([]*cobra.Command{a.rollbackCommand(), a.approveCommand()}, a.steerCommands(),
+		a.commitsCommand(), a.hostsCommand(), a.endpointsCommand(), a.eventsCommand(), a.logsCommand(), a.auditCommand(), a.doctorCommand())
+	group("Intervene:", slices.Concat([]*cobra.Command{a.rollbackCommand(), a.restartCommand(), a.approveCommand()}, a.steerCommands(),
 		[]*cobra.Command{a.rebuildCommand(), a.acceptCommand(), a.holdCommand(), a.freeCommand(), a.freezeCommand(), a.thawCommand(),
 			a.pinCommand(), a.unpinCommand(), a.unbarCommand(), a.deleteCommand()})...)
 	group("Run a fleet:", a.devCommand(), a.fleetCommand(), a.tokenCommand(), a.accessCommand(), a.loginCommand(), a.whoamiCommand(),

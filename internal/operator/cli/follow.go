@@ -191,6 +191,9 @@ func (a *app) printEnding(r *api.Rollout, view *progress) error {
 }
 
 func describeEnding(r *api.Rollout) string {
+	if fleet.IsRestart(r) {
+		return describeRestartEnding(r)
+	}
 	took, withheld := between(r.Accepted, r.Ending.Ended), ""
 	if r.SettingsWithheld {
 		withheld = "\nIt left out settings that had been rejected. They stay out until they are applied again with --retry."

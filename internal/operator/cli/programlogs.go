@@ -12,9 +12,12 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/api/apiconnect"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 	"github.com/fleetwave/fleetwave/internal/transport/wire"
@@ -28,16 +31,26 @@ const (
 	chooseHostsEvery = time.Second
 	// followBytes is the most output that one poll fetches. A program that writes more than that in between has a gap.
 	followBytes = 1 << 20
+	// maxFollowedHosts is the most hosts that are polled at once.
+	maxFollowedHosts = 1000
 )
 
 // programLogs prints the output of a service's programs on one or several hosts.
 type programLogs struct {
 	*app
 	hosts  api.ListHostsRequest
+	labels []string
+	limit  uint32
 	bytes  int64
 	follow bool
 	// labelled is whether each line begins with its host's name. It does unless one host was asked for by name.
 	labelled bool
+
+	// These flags ask for a search, which has searchFor as its request. Without one, the end of each log is printed as it is.
+	period    period
+	pattern   string
+	lines     uint32
+	searchFor *api.SearchLogRequest
 
 	http     *http.Client
 	stream   io.Writer // for one host that is followed
@@ -46,12 +59,20 @@ type programLogs struct {
 
 func (a *app) programLogCommand() *cobra.Command {
 	l := &programLogs{app: a}
-	c := command("program SERVICE [HOST]", "Print or follow a program's output, on one host or several", a.connected(l.run))
-	c.Flags().Int64Var(&l.bytes, "bytes", 64<<10, "how many bytes to print from each host, counted from the end")
+	c := command("program SERVICE [SELECTOR]...", "Print, search or follow a program's output, on one host or many", a.connected(l.run))
+	c.Flags().StringVarP(&l.pattern, "grep", "g", "", "only the lines that match this regular `expression`; begin it with (?i) to ignore case")
+	l.period.addFlags(c)
+	c.Flags().Uint32Var(&l.lines, "lines", defaultLogLines, "how many lines to print of all hosts together, counted from the end")
+	c.Flags().Int64Var(&l.bytes, "bytes", 64<<10, "if nothing is searched for: how many bytes to print from each host, counted from the end")
 	c.Flags().BoolVarP(&l.follow, "follow", "f", false, "keep printing, also from hosts that come to match")
+	hostLabelsFlag(c, &l.labels)
 	c.Flags().BoolVar(&l.hosts.OnlyFailing, "failing", false, "the hosts on which the newest rollout has failed, or that are unhealthy")
 	c.Flags().BoolVar(&l.hosts.OnlyInWaves, "wave", false, "the hosts of the running rollout's open waves")
-	c.Flags().Uint32VarP(&l.hosts.Limit, "limit", "n", 20, "how many hosts to read at most")
+	c.Flags().Uint32VarP(&l.limit, "limit", "n", 20, "how many hosts to read at most; 0 for all, which is the default for --grep without --follow")
+	for _, flag := range []string{"grep", "since", "until", "lines"} {
+		c.MarkFlagsMutuallyExclusive("bytes", flag)
+	}
+	c.MarkFlagsMutuallyExclusive("follow", "until")
 	c.ValidArgsFunction = func(c *cobra.Command, args []string, typed string) ([]string, cobra.ShellCompDirective) {
 		if len(args) == 0 {
 			return a.completeServices(c, args, typed)
@@ -61,54 +82,107 @@ func (a *app) programLogCommand() *cobra.Command {
 	return c
 }
 
-func (l *programLogs) run(ctx context.Context, args []string) error {
-	l.hosts.Service, l.labelled = args[0], len(args) == 1
-	l.stream = inWholeCharacters(logWriter{l.app})
-	l.http = wire.HTTPClient(l.id, api.Role_ROLE_HOST)
-	defer l.http.CloseIdleConnections()
-	if len(args) > 1 {
-		host, err := l.findHost(ctx, args[1])
-		if err != nil {
+// readSearch sets searchFor, if the flags ask for a search.
+func (l *programLogs) readSearch() (err error) {
+	flags := l.running.Flags()
+	if l.pattern == "" && !l.period.isSet() && !flags.Changed("lines") {
+		return nil
+	}
+	if _, err := fleet.CompileLogPattern(l.pattern); err != nil {
+		return usageError("--grep: %v", err)
+	} else if l.lines == 0 || l.lines > maxLogLines {
+		return usageError("--lines must be from 1 to %d", maxLogLines)
+	}
+	if l.pattern != "" && !l.follow && !flags.Changed("limit") {
+		l.limit = 0
+	}
+	l.searchFor = &api.SearchLogRequest{Service: l.hosts.Service, Pattern: l.pattern, MaxLines: l.lines, Following: l.follow}
+	l.searchFor.SinceUnixMs, l.searchFor.UntilUnixMs, err = l.period.bounds(clock.Wall())
+	return err
+}
+
+func (l *programLogs) run(ctx context.Context, args []string) (err error) {
+	l.hosts.Service = args[0]
+	if err := l.readSearch(); err != nil {
+		return err
+	}
+	var named string
+	if len(args)+len(l.labels) > 1 {
+		if named, l.hosts.Selector, err = parseHosts(args[1:], l.labels); err != nil {
 			return err
 		}
-		return l.print(ctx, host.Node)
 	}
-
-	list, err := l.client.ListHosts(ctx, &l.hosts)
+	l.labelled, l.stream = named == "", inWholeCharacters(logWriter{l.app})
+	l.http = wire.HTTPClient(l.id, api.Role_ROLE_HOST)
+	defer l.http.CloseIdleConnections()
+	hosts, err := l.chooseHosts(ctx, named)
 	if err != nil {
 		return err
 	}
-	if int(list.Total) > len(list.Hosts) {
-		l.notef("Reading %d of %d hosts. Give --limit for more.", len(list.Hosts), list.Total)
+
+	var ends map[string]*api.LogPosition
+	if l.searchFor != nil {
+		if ends, err = l.search(ctx, hosts); !l.follow {
+			return err
+		}
 	}
-	if l.follow {
-		l.followAll(ctx, list.Hosts)
+	read := func(host *api.Node) error {
+		if l.searchFor != nil {
+			return l.followSearch(ctx, host, ends[host.Name])
+		}
+		return l.print(ctx, host)
+	}
+	if l.follow && named == "" {
+		l.followAll(ctx, hosts, read)
 		return nil
 	}
-	if len(list.Hosts) == 0 {
-		l.notef("No host matches. Give --follow to wait for some, or name a host.")
-	}
 	var failures []error
-	for _, host := range list.Hosts {
-		failures = append(failures, l.print(ctx, host.Node))
+	for _, host := range hosts {
+		failures = append(failures, read(host.Node))
 	}
 	return errors.Join(failures...)
 }
 
+// chooseHosts returns the host that is named, which may have left the service, or else those that match now.
+func (l *programLogs) chooseHosts(ctx context.Context, named string) ([]*api.HostStatus, error) {
+	if named != "" {
+		host, err := l.findHost(ctx, named)
+		return []*api.HostStatus{host}, err
+	}
+	if l.follow && (l.limit == 0 || l.limit > maxFollowedHosts) {
+		l.limit = maxFollowedHosts
+	}
+	stopProgress := l.showProgress(func() string { return "Listing the hosts." })
+	list, err := l.allHosts(ctx, proto.CloneOf(&l.hosts), int(l.limit))
+	switch stopProgress(); {
+	case err != nil:
+		return nil, err
+	case int(list.Total) > len(list.Hosts):
+		l.notef("Reading %d of %d hosts. Give --limit for more.", len(list.Hosts), list.Total)
+	case len(list.Hosts) == 0 && !l.follow:
+		l.notef("No host matches. Give --follow to wait for some, or name a host.")
+	}
+	return list.Hosts, nil
+}
+
 // followAll follows these hosts and, up to the limit, those that match later. A host that stops matching is still
 // followed, because what it writes as it recovers is of interest too.
-func (l *programLogs) followAll(ctx context.Context, hosts []*api.HostStatus) {
+func (l *programLogs) followAll(ctx context.Context, hosts []*api.HostStatus, follow func(*api.Node) error) {
 	var following sync.WaitGroup
 	defer following.Wait()
 	followed := map[string]bool{}
-	for {
+	for l.hosts.Limit = l.limit; ; {
 		for _, host := range hosts {
-			if !followed[host.Node.Name] && len(followed) < int(l.hosts.Limit) {
+			if !followed[host.Node.Name] && len(followed) < int(l.limit) {
 				followed[host.Node.Name] = true
-				following.Go(func() { _ = l.print(ctx, host.Node) })
+				following.Go(func() {
+					if err := follow(host.Node); err != nil {
+						l.notef("Not following %s: %s", host.Node.Name, err)
+					}
+				})
 			}
 		}
-		if !wait.Sleep(ctx, chooseHostsEvery) {
+		if len(followed) == int(l.limit) || !wait.Sleep(ctx, chooseHostsEvery) {
 			return
 		}
 		list, _ := l.client.ListHosts(ctx, &l.hosts) // Without a leader, the hosts that are being followed go on.

@@ -80,8 +80,12 @@ func terminalSize(f *os.File) (columns, rows int) {
 }
 
 func (p *progress) begin(r *api.Rollout) {
-	p.line("Rollout %s of %s: %s, %s, to %s.",
-		r.Id, r.Service, describeChange(r.Release, r.Previous), size(r.Release.GetSizeBytes()), count(r.HostCount, "host"))
+	if fleet.IsRestart(r) {
+		p.line("Rollout %s of %s: %s.", r.Id, r.Service, describeRestart(r))
+	} else {
+		p.line("Rollout %s of %s: %s, %s, to %s.",
+			r.Id, r.Service, describeChange(r.Release, r.Previous), size(r.Release.GetSizeBytes()), count(r.HostCount, "host"))
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.rollout = r

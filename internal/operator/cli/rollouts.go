@@ -72,8 +72,14 @@ func changesNothing(r *api.Rollout) bool {
 
 func outcome(r *api.Rollout) string {
 	switch {
+	case r.Ending == nil && fleet.IsRestart(r):
+		return "restarting: " + phase(r)
 	case r.Ending == nil:
 		return "running: " + phase(r)
+	case fleet.IsRestart(r) && r.Ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED:
+		return fmt.Sprintf("restarted %d/%d%s", r.Ending.HealthyCount, r.HostCount, inStage(r))
+	case fleet.IsRestart(r):
+		return "restart stopped" + inStage(r) + ": " + r.Ending.Reason
 	case r.Ending.Outcome != api.Outcome_OUTCOME_SUCCEEDED:
 		return "rolled back" + inStage(r) + ": " + r.Ending.Reason
 	case r.Withdrawal != nil:
@@ -103,8 +109,12 @@ func (a *app) showCommand() *cobra.Command {
 func (a *app) printRollout(r *api.Rollout) {
 	t := newTable()
 	t.addf("Rollout", "%s of %s, to %s%s", r.Id, r.Service, count(r.HostCount, "host"), inStage(r))
-	t.addf("Brings", "%s, %s", describeRelease(r.Release), size(r.Release.GetSizeBytes()))
-	t.add("Replaces", describeRelease(r.Previous))
+	if fleet.IsRestart(r) {
+		t.add("Restarts", describeRelease(r.Release)+fleet.Suffix(", on the hosts with ", r.RestartSelector))
+	} else {
+		t.addf("Brings", "%s, %s", describeRelease(r.Release), size(r.Release.GetSizeBytes()))
+		t.add("Replaces", describeRelease(r.Previous))
+	}
 	t.add("Settings", describeRevision(r.Release))
 	if r.Previous != nil {
 		for _, change := range diffSettings(r.Previous.Run, r.Release.GetRun()) {
@@ -348,6 +358,10 @@ func (a *app) steerCommands() []*cobra.Command {
 				return orderError(err, key)
 			}
 			return a.show(r, func() {
+				if action == api.SteerRequest_ACTION_ABORT && fleet.IsRestart(r) {
+					a.printf("Aborted the restart in rollout %s. The hosts that it had not reached keep their programs.", r.Id)
+					return
+				}
 				a.printf(outcome, r.Id)
 				if action == api.SteerRequest_ACTION_ABORT {
 					a.printIfFrozen(a.fetchOutcome(ctx, r.Service))

@@ -98,8 +98,14 @@ func serviceState(s *api.ServiceStatus, problems []diagnosis.Problem, nowMs int6
 	if returning := s.Health.GetReturning(); returning != nil {
 		parts = append(parts, "rolling back, with "+count(returning.Count, "host")+" to go")
 	}
-	if r := s.Rollout; r != nil && r.Ending == nil {
+	restarting := fleet.IsRestart(s.Rollout) && s.Rollout.Ending == nil
+	if r := s.Rollout; restarting {
+		parts = append(parts, fmt.Sprintf("restarting %s, %s", count(r.HostCount, "host"), phase(r)))
+	} else if r != nil && r.Ending == nil {
 		parts = append(parts, fmt.Sprintf("rolling out %s, %s", describeChange(r.Release, r.Previous), phase(r)))
+	}
+	if s.Restart != nil && !restarting {
+		parts = append(parts, describeWaitingRestart(s.Restart))
 	}
 	explained := slices.ContainsFunc(problems, func(p diagnosis.Problem) bool { return slices.Contains(p.HoldsUp, s.Service) })
 	switch {
@@ -116,6 +122,8 @@ func serviceState(s *api.ServiceStatus, problems []diagnosis.Problem, nowMs int6
 	switch ending := s.Rollout.GetEnding(); {
 	case len(parts) > 0:
 		return strings.Join(parts, "; ")
+	case fleet.IsRestart(s.Rollout) && ending.GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK:
+		return "idle; the last restart was stopped: `fleetwave show " + s.Rollout.Id + "`"
 	case ending.GetCause() == api.Cause_CAUSE_VERDICT:
 		return "idle; the last rollout failed: `fleetwave logs program " + s.Service + " --failing`"
 	case ending.GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK:
