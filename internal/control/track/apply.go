@@ -20,7 +20,6 @@ func (tr Editor) Apply(cmd *api.Command) (*api.Rollout, error) {
 		return tr.rotate(kind.Rotate)
 	case *api.Command_StartRollout:
 		return tr.shipOnOrder(cmd, kind.StartRollout)
-		return tr.startRollout(cmd, kind.StartRollout)
 	case *api.Command_Restart:
 		return nil, tr.orderRestart(cmd, kind.Restart)
 	case *api.Command_BeginRestart:
