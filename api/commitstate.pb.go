@@ -59,6 +59,10 @@ const (
 	CommitState_REASON_ON_REVERTED_COMMIT CommitState_Reason = 46
 	// The branch has been rewritten, and the train waits for it to return or for an operator to accept that.
 	CommitState_REASON_BRANCH_REWRITTEN CommitState_Reason = 47
+	// It waits for other_commit, which may be itself, in earlier_service. That is on its way there, is held, or has been rolled back.
+	CommitState_REASON_AWAITS_EARLIER_SERVICE         CommitState_Reason = 10600
+	CommitState_REASON_HELD_IN_EARLIER_SERVICE        CommitState_Reason = 10601
+	CommitState_REASON_ROLLED_BACK_IN_EARLIER_SERVICE CommitState_Reason = 10602
 	// It is a culprit, whose revert is on its way or which ships with its fix.
 	CommitState_REASON_CULPRIT_BEING_REVERTED CommitState_Reason = 50
 	CommitState_REASON_CULPRIT                CommitState_Reason = 51
@@ -89,94 +93,100 @@ const (
 // Enum value maps for CommitState_Reason.
 var (
 	CommitState_Reason_name = map[int32]string{
-		0:  "REASON_UNSPECIFIED",
-		1:  "REASON_IGNORED",
-		2:  "REASON_DROPPED",
-		3:  "REASON_DROPPED_AFTER_SHIPPING",
-		4:  "REASON_REVERTED",
-		10: "REASON_SHIPPED",
-		11: "REASON_SHIPPED_UNDER_DROPPED_COMMIT",
-		12: "REASON_IN_ROLLOUT",
-		13: "REASON_ENTERING_STAGE",
-		14: "REASON_AT_GATE",
-		20: "REASON_TAKEN_BACK",
-		21: "REASON_ROLLOUT_STOPPED",
-		22: "REASON_REPLACED",
-		30: "REASON_DECISIONS_LOST",
-		31: "REASON_RELEASE_COMMIT_LOST",
-		32: "REASON_RELEASE_MADE_BY_HAND",
-		40: "REASON_HELD",
-		41: "REASON_LOST_ROUND",
-		42: "REASON_AWAITS_REVERT",
-		43: "REASON_AWAITS_FIRST_ROUND",
-		44: "REASON_MAY_HAVE_CAUSED_FAILURE",
-		45: "REASON_BELOW_FLOOR",
-		46: "REASON_ON_REVERTED_COMMIT",
-		47: "REASON_BRANCH_REWRITTEN",
-		50: "REASON_CULPRIT_BEING_REVERTED",
-		51: "REASON_CULPRIT",
-		52: "REASON_FAILED_IN_INCIDENT",
-		53: "REASON_ON_TRIAL",
-		54: "REASON_FAILED_ON_TOP_OF_FAULT",
-		55: "REASON_FAILED_BEHIND_SUSPECT",
-		56: "REASON_FAILED_BUT_MAY_BE_SOUND",
-		57: "REASON_FAILED_TO_BUILD_ONCE",
-		58: "REASON_FAILED_UNDER_NEW_SETTINGS",
-		59: "REASON_BUILD_REJECTED",
-		60: "REASON_FAILED",
-		70: "REASON_AWAITS_BUILDER",
-		71: "REASON_AWAITS_CI",
-		72: "REASON_BUILDING",
-		73: "REASON_ON_CANARIES",
-		74: "REASON_CARRIER_ON_CANARIES",
-		75: "REASON_PREFETCHING",
-		76: "REASON_BUILT_IN_LATER_COMMIT",
-		77: "REASON_AWAITS_TRAIN",
+		0:     "REASON_UNSPECIFIED",
+		1:     "REASON_IGNORED",
+		2:     "REASON_DROPPED",
+		3:     "REASON_DROPPED_AFTER_SHIPPING",
+		4:     "REASON_REVERTED",
+		10:    "REASON_SHIPPED",
+		11:    "REASON_SHIPPED_UNDER_DROPPED_COMMIT",
+		12:    "REASON_IN_ROLLOUT",
+		13:    "REASON_ENTERING_STAGE",
+		14:    "REASON_AT_GATE",
+		20:    "REASON_TAKEN_BACK",
+		21:    "REASON_ROLLOUT_STOPPED",
+		22:    "REASON_REPLACED",
+		30:    "REASON_DECISIONS_LOST",
+		31:    "REASON_RELEASE_COMMIT_LOST",
+		32:    "REASON_RELEASE_MADE_BY_HAND",
+		40:    "REASON_HELD",
+		41:    "REASON_LOST_ROUND",
+		42:    "REASON_AWAITS_REVERT",
+		43:    "REASON_AWAITS_FIRST_ROUND",
+		44:    "REASON_MAY_HAVE_CAUSED_FAILURE",
+		45:    "REASON_BELOW_FLOOR",
+		46:    "REASON_ON_REVERTED_COMMIT",
+		47:    "REASON_BRANCH_REWRITTEN",
+		10600: "REASON_AWAITS_EARLIER_SERVICE",
+		10601: "REASON_HELD_IN_EARLIER_SERVICE",
+		10602: "REASON_ROLLED_BACK_IN_EARLIER_SERVICE",
+		50:    "REASON_CULPRIT_BEING_REVERTED",
+		51:    "REASON_CULPRIT",
+		52:    "REASON_FAILED_IN_INCIDENT",
+		53:    "REASON_ON_TRIAL",
+		54:    "REASON_FAILED_ON_TOP_OF_FAULT",
+		55:    "REASON_FAILED_BEHIND_SUSPECT",
+		56:    "REASON_FAILED_BUT_MAY_BE_SOUND",
+		57:    "REASON_FAILED_TO_BUILD_ONCE",
+		58:    "REASON_FAILED_UNDER_NEW_SETTINGS",
+		59:    "REASON_BUILD_REJECTED",
+		60:    "REASON_FAILED",
+		70:    "REASON_AWAITS_BUILDER",
+		71:    "REASON_AWAITS_CI",
+		72:    "REASON_BUILDING",
+		73:    "REASON_ON_CANARIES",
+		74:    "REASON_CARRIER_ON_CANARIES",
+		75:    "REASON_PREFETCHING",
+		76:    "REASON_BUILT_IN_LATER_COMMIT",
+		77:    "REASON_AWAITS_TRAIN",
 	}
 	CommitState_Reason_value = map[string]int32{
-		"REASON_UNSPECIFIED":                  0,
-		"REASON_IGNORED":                      1,
-		"REASON_DROPPED":                      2,
-		"REASON_DROPPED_AFTER_SHIPPING":       3,
-		"REASON_REVERTED":                     4,
-		"REASON_SHIPPED":                      10,
-		"REASON_SHIPPED_UNDER_DROPPED_COMMIT": 11,
-		"REASON_IN_ROLLOUT":                   12,
-		"REASON_ENTERING_STAGE":               13,
-		"REASON_AT_GATE":                      14,
-		"REASON_TAKEN_BACK":                   20,
-		"REASON_ROLLOUT_STOPPED":              21,
-		"REASON_REPLACED":                     22,
-		"REASON_DECISIONS_LOST":               30,
-		"REASON_RELEASE_COMMIT_LOST":          31,
-		"REASON_RELEASE_MADE_BY_HAND":         32,
-		"REASON_HELD":                         40,
-		"REASON_LOST_ROUND":                   41,
-		"REASON_AWAITS_REVERT":                42,
-		"REASON_AWAITS_FIRST_ROUND":           43,
-		"REASON_MAY_HAVE_CAUSED_FAILURE":      44,
-		"REASON_BELOW_FLOOR":                  45,
-		"REASON_ON_REVERTED_COMMIT":           46,
-		"REASON_BRANCH_REWRITTEN":             47,
-		"REASON_CULPRIT_BEING_REVERTED":       50,
-		"REASON_CULPRIT":                      51,
-		"REASON_FAILED_IN_INCIDENT":           52,
-		"REASON_ON_TRIAL":                     53,
-		"REASON_FAILED_ON_TOP_OF_FAULT":       54,
-		"REASON_FAILED_BEHIND_SUSPECT":        55,
-		"REASON_FAILED_BUT_MAY_BE_SOUND":      56,
-		"REASON_FAILED_TO_BUILD_ONCE":         57,
-		"REASON_FAILED_UNDER_NEW_SETTINGS":    58,
-		"REASON_BUILD_REJECTED":               59,
-		"REASON_FAILED":                       60,
-		"REASON_AWAITS_BUILDER":               70,
-		"REASON_AWAITS_CI":                    71,
-		"REASON_BUILDING":                     72,
-		"REASON_ON_CANARIES":                  73,
-		"REASON_CARRIER_ON_CANARIES":          74,
-		"REASON_PREFETCHING":                  75,
-		"REASON_BUILT_IN_LATER_COMMIT":        76,
-		"REASON_AWAITS_TRAIN":                 77,
+		"REASON_UNSPECIFIED":                    0,
+		"REASON_IGNORED":                        1,
+		"REASON_DROPPED":                        2,
+		"REASON_DROPPED_AFTER_SHIPPING":         3,
+		"REASON_REVERTED":                       4,
+		"REASON_SHIPPED":                        10,
+		"REASON_SHIPPED_UNDER_DROPPED_COMMIT":   11,
+		"REASON_IN_ROLLOUT":                     12,
+		"REASON_ENTERING_STAGE":                 13,
+		"REASON_AT_GATE":                        14,
+		"REASON_TAKEN_BACK":                     20,
+		"REASON_ROLLOUT_STOPPED":                21,
+		"REASON_REPLACED":                       22,
+		"REASON_DECISIONS_LOST":                 30,
+		"REASON_RELEASE_COMMIT_LOST":            31,
+		"REASON_RELEASE_MADE_BY_HAND":           32,
+		"REASON_HELD":                           40,
+		"REASON_LOST_ROUND":                     41,
+		"REASON_AWAITS_REVERT":                  42,
+		"REASON_AWAITS_FIRST_ROUND":             43,
+		"REASON_MAY_HAVE_CAUSED_FAILURE":        44,
+		"REASON_BELOW_FLOOR":                    45,
+		"REASON_ON_REVERTED_COMMIT":             46,
+		"REASON_BRANCH_REWRITTEN":               47,
+		"REASON_AWAITS_EARLIER_SERVICE":         10600,
+		"REASON_HELD_IN_EARLIER_SERVICE":        10601,
+		"REASON_ROLLED_BACK_IN_EARLIER_SERVICE": 10602,
+		"REASON_CULPRIT_BEING_REVERTED":         50,
+		"REASON_CULPRIT":                        51,
+		"REASON_FAILED_IN_INCIDENT":             52,
+		"REASON_ON_TRIAL":                       53,
+		"REASON_FAILED_ON_TOP_OF_FAULT":         54,
+		"REASON_FAILED_BEHIND_SUSPECT":          55,
+		"REASON_FAILED_BUT_MAY_BE_SOUND":        56,
+		"REASON_FAILED_TO_BUILD_ONCE":           57,
+		"REASON_FAILED_UNDER_NEW_SETTINGS":      58,
+		"REASON_BUILD_REJECTED":                 59,
+		"REASON_FAILED":                         60,
+		"REASON_AWAITS_BUILDER":                 70,
+		"REASON_AWAITS_CI":                      71,
+		"REASON_BUILDING":                       72,
+		"REASON_ON_CANARIES":                    73,
+		"REASON_CARRIER_ON_CANARIES":            74,
+		"REASON_PREFETCHING":                    75,
+		"REASON_BUILT_IN_LATER_COMMIT":          76,
+		"REASON_AWAITS_TRAIN":                   77,
 	}
 )
 
@@ -214,9 +224,10 @@ type CommitState struct {
 	Stage  string             `protobuf:"bytes,1,opt,name=stage,proto3" json:"stage,omitempty"`
 	Reason CommitState_Reason `protobuf:"varint,2,opt,name=reason,proto3,enum=fleetwave.v1.CommitState_Reason" json:"reason,omitempty"`
 	// The rollout, the other commit and the stage of the service that the reason is about, if there are any.
-	Rollout     string `protobuf:"bytes,3,opt,name=rollout,proto3" json:"rollout,omitempty"`
-	OtherCommit string `protobuf:"bytes,4,opt,name=other_commit,json=otherCommit,proto3" json:"other_commit,omitempty"`
-	InStage     string `protobuf:"bytes,5,opt,name=in_stage,json=inStage,proto3" json:"in_stage,omitempty"`
+	Rollout        string `protobuf:"bytes,3,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	OtherCommit    string `protobuf:"bytes,4,opt,name=other_commit,json=otherCommit,proto3" json:"other_commit,omitempty"`
+	InStage        string `protobuf:"bytes,5,opt,name=in_stage,json=inStage,proto3" json:"in_stage,omitempty"`
+	EarlierService string `protobuf:"bytes,10600,opt,name=earlier_service,json=earlierService,proto3" json:"earlier_service,omitempty"`
 	// The reason in one line of words. Webhooks leave it out.
 	Summary       string `protobuf:"bytes,6,opt,name=summary,proto3" json:"summary,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -288,6 +299,13 @@ func (x *CommitState) GetInStage() string {
 	return ""
 }
 
+func (x *CommitState) GetEarlierService() string {
+	if x != nil {
+		return x.EarlierService
+	}
+	return ""
+}
+
 func (x *CommitState) GetSummary() string {
 	if x != nil {
 		return x.Summary
@@ -299,15 +317,16 @@ var File_commitstate_proto protoreflect.FileDescriptor
 
 const file_commitstate_proto_rawDesc = "" +
 	"\n" +
-	"\x11commitstate.proto\x12\ffleetwave.v1\"\xec\n" +
-	"\n" +
+	"\x11commitstate.proto\x12\ffleetwave.v1\"\x8b\f\n" +
 	"\vCommitState\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x128\n" +
 	"\x06reason\x18\x02 \x01(\x0e2 .fleetwave.v1.CommitState.ReasonR\x06reason\x12\x18\n" +
 	"\arollout\x18\x03 \x01(\tR\arollout\x12!\n" +
 	"\fother_commit\x18\x04 \x01(\tR\votherCommit\x12\x19\n" +
-	"\bin_stage\x18\x05 \x01(\tR\ainStage\x12\x18\n" +
-	"\asummary\x18\x06 \x01(\tR\asummary\"\x9a\t\n" +
+	"\bin_stage\x18\x05 \x01(\tR\ainStage\x12(\n" +
+	"\x0fearlier_service\x18\xe8R \x01(\tR\x0eearlierService\x12\x18\n" +
+	"\asummary\x18\x06 \x01(\tR\asummary\"\x8f\n" +
+	"\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_IGNORED\x10\x01\x12\x12\n" +
@@ -333,7 +352,10 @@ const file_commitstate_proto_rawDesc = "" +
 	"\x1eREASON_MAY_HAVE_CAUSED_FAILURE\x10,\x12\x16\n" +
 	"\x12REASON_BELOW_FLOOR\x10-\x12\x1d\n" +
 	"\x19REASON_ON_REVERTED_COMMIT\x10.\x12\x1b\n" +
-	"\x17REASON_BRANCH_REWRITTEN\x10/\x12!\n" +
+	"\x17REASON_BRANCH_REWRITTEN\x10/\x12\"\n" +
+	"\x1dREASON_AWAITS_EARLIER_SERVICE\x10\xe8R\x12#\n" +
+	"\x1eREASON_HELD_IN_EARLIER_SERVICE\x10\xe9R\x12*\n" +
+	"%REASON_ROLLED_BACK_IN_EARLIER_SERVICE\x10\xeaR\x12!\n" +
 	"\x1dREASON_CULPRIT_BEING_REVERTED\x102\x12\x12\n" +
 	"\x0eREASON_CULPRIT\x103\x12\x1d\n" +
 	"\x19REASON_FAILED_IN_INCIDENT\x104\x12\x13\n" +

@@ -136,7 +136,7 @@ func ParseMount(mount string) (path string, writable bool) {
 // CheckService returns everything that is wrong with a service whose defaults are filled in. It names fields as the
 // service file does.
 func CheckService(s *api.Service) error {
-	problems := []error{CheckName("name", s.GetName())}
+	problems := []error{CheckName("name", s.GetName()), checkAfter(s)}
 	need := func(ok bool, format string, args ...any) {
 		if !ok {
 			problems = append(problems, fmt.Errorf(format, args...))

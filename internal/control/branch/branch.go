@@ -38,6 +38,8 @@ type Branch struct {
 	// needed has the entries without whose builds the train or the search cannot go on.
 	needed    map[*judge.Entry]bool
 	reversals []reversal
+	// awaited has the commits that an earlier service keeps from the hosts, oldest first.
+	awaited []*api.Commit
 }
 
 // Hosts is all that a branch asks about what its service's hosts run. Package track has the answers, and says what each method returns.

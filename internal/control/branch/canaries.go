@@ -108,6 +108,9 @@ func (br Editor) startCanaryRound(start *api.StartCanaryRound) error {
 		if c := br.CommitByID(side.Commit); start.Trial == "" {
 			next.Run.Probe = c.GetProbe().GetBuild() == side.Build && buildOf(c) != side.Build
 		}
+		if err := br.checkRunInOrder(next.Run); err != nil {
+			return err
+		}
 		next.Run.LongBakeMs = br.LongBakeFor(next.Run)
 		next.BakeMs = cmp.Or(next.Run.LongBakeMs, next.BakeMs)
 		round.Sides = append(round.Sides, next)

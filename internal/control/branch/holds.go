@@ -112,6 +112,8 @@ func (br Editor) freeCommit(by string, order *api.CommitOrder) error {
 	switch reason := e.HoldReason(); {
 	case err != nil:
 		return err
+	case br.checkMayFree(e) != nil:
+		return br.checkMayFree(e)
 	case reason == api.Hold_REASON_UNSPECIFIED || reason == api.Hold_REASON_RETURNING:
 		return rejection.Conflictf("commit %[1]s is not held: see `fleetwave where %[1]s`", fleet.Short(e.Id))
 	case reason == api.Hold_REASON_NEEDS && e.Status == judge.Conflicting && len(e.RevertedNeeds) == 0:

@@ -38,6 +38,7 @@ func (br *Branch) overtaken(c *api.Commit) bool {
 
 // deriveLine works out the line and the agenda from the service's record alone, and does not change the record.
 func (br Editor) deriveLine() {
+	br.deriveAwaited()
 	br.usualBuildTime = br.timeBuilds()
 	br.lateFault = br.findLateFault()
 	br.described = br.describeBranch()
@@ -104,12 +105,15 @@ func (br *Branch) HasCanaries() bool {
 // markNeeded says which builds the train and the search are waiting for. Those are kept, or else made again.
 func (br Editor) markNeeded() {
 	br.needed = map[*judge.Entry]bool{}
-	newest := true
+	newest, newestInOrder := true, len(br.awaited) > 0
 	for _, e := range slices.Backward(br.line) {
 		if e.Urgency == judge.Blocking || newest && e.MayShip() || br.WorthRetrying(e) {
 			br.needed[e] = true
 		}
 		newest = newest && !e.MayShip()
+		if newestInOrder && e.MayShip() && br.Awaits(e) == nil {
+			br.needed[e], newestInOrder = true, false
+		}
 		switch {
 		case e.OnTrial && br.BuildsElsewhere() && !e.Fixed && e.Parent != nil:
 			br.needed[e], br.needed[e.Parent] = true, true

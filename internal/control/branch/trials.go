@@ -206,7 +206,7 @@ func (br Editor) endIdleRounds() (ended bool) {
 			return dropped || side.Result == api.CanaryRun_RESULT_UNSPECIFIED && round.Built != nil && (unusable || !br.HasCanaries())
 		}
 		outage := round.OnHosts && br.Incident(api.Incident_KIND_PROGRAMS) != nil
-		if !e.OnTrial || outage || round.Settings != br.nextDigest || isGone(round.Suspect) || isGone(round.Control) || br.lacksLikelyFix(e) {
+		if !e.OnTrial || outage || br.RoundIsHeld(round) || round.Settings != br.nextDigest || isGone(round.Suspect) || isGone(round.Control) || br.lacksLikelyFix(e) {
 			br.endRound(e.Commit, api.Round_OUTCOME_VOID)
 			ended = true
 		} else if br.controlHasSuspect(e) {

@@ -75,6 +75,8 @@ func (s statusReader) explain(svc *state.Service, c *api.Commit, st *api.CommitS
 	case api.CommitState_REASON_BRANCH_REWRITTEN:
 		return svc.ExplainWaitingTip()
 
+	case api.CommitState_REASON_AWAITS_EARLIER_SERVICE, api.CommitState_REASON_HELD_IN_EARLIER_SERVICE, api.CommitState_REASON_ROLLED_BACK_IN_EARLIER_SERVICE:
+		return explainAwaited(svc, c)
 	case api.CommitState_REASON_AWAITS_BUILDER:
 		return cmp.Or(s.Builds.WhyUnbuilt(s.Now(), svc, c), "it is waiting for a builder")
 	case api.CommitState_REASON_AWAITS_CI:

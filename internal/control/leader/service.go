@@ -225,6 +225,10 @@ func (s *service) decide(svc *state.Service) (d rollout.Decision) {
 		return rollout.Decision{}
 	case svc.Loss != nil:
 		return s.decideAfterLoss(svc)
+	case s.mustFollowRollback(svc):
+		return followRollback()
+	case svc.Running() == nil && svc.Lingering != nil:
+		d = s.waitForLater(svc)
 	case svc.Running() == nil && track.TakingTurnsBack(svc.Turns):
 		d = s.NextTurnBack(svc)
 	case svc.Running() == nil:

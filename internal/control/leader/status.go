@@ -81,6 +81,7 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 	}
 	status.Shortage = proto.CloneOf(s.shortage(svc))
 	status.Restart = svc.DescribeRestart()
+	status.After, status.Followers, status.Stranded = svc.Spec.After, fleet.FirstNames(svc.Followers), svc.Stranded()
 	status.LacksReplace, status.Pins = svc.LacksReplace(), s.pins(svc)
 	status.Hotfixes = svc.DescribeHotfixes()
 	s.addWhatWaitsDoNotShow(status, svc)

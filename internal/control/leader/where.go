@@ -82,9 +82,12 @@ func stageRank(where *api.GetCommitResponse) int {
 	case fleet.CommitFailed, fleet.CommitDropped, fleet.CommitReverted:
 		return 0
 	case fleet.CommitLive:
-		return 2
-	case fleet.CommitIgnored:
 		return 3
+	case fleet.CommitIgnored:
+		return 4
+	}
+	if where.Awaited != nil {
+		return 2 // The earlier service has more to say.
 	}
 	return 1
 }
@@ -132,6 +135,7 @@ func (s statusReader) Where(now *api.Stamp, svc *state.Service, c *api.Commit) *
 	where.Unreturned = s.SomeHosts(roaring.AndNot(s.Unreturned(svc, hasIt), keeping))
 	times := s.Times(now, svc, c)
 	where.QueueMs, where.BuildMs, where.TransferMs, where.StartMs, where.BakeMs = times.QueueMs, times.BuildMs, times.TransferMs, times.StartMs, times.BakeMs
+	addWaitForEarlier(where, now, svc, c)
 	return where
 }
 

@@ -34,6 +34,11 @@ func (tr Editor) Apply(cmd *api.Command) (*api.Rollout, error) {
 		return nil, tr.fail(cmd, kind.Fail)
 	case *api.Command_Rollback:
 		return tr.rollback(cmd, kind.Rollback)
+	case *api.Command_FollowRollback:
+		return nil, tr.followRollback(cmd)
+	case *api.Command_EndLingering:
+		tr.endLingering()
+		return nil, nil
 	case *api.Command_Approve:
 		return tr.approve(cmd.By, kind.Approve)
 	case *api.Command_EnterStage:
@@ -119,5 +124,6 @@ func (tr Editor) Clear() {
 	tr.editBranch().Clear()
 	tr.DeferredHosts, tr.DrainedHosts = nil, nil
 	tr.Restart = nil
+	tr.DueRollback, tr.Lingering = nil, nil
 	tr.Changes, tr.Recalls, tr.Turns, tr.EarlyWaves, tr.Pins = nil, nil, nil, nil, nil
 }

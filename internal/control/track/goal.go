@@ -13,7 +13,7 @@ func (tr *Track) DeriveGoal() *api.Goal {
 	last := tr.stageAssignment(tr.LastStage(), nil)
 	return &api.Goal{
 		Service: tr.Name(), Hosts: tr.Spec.Hosts, Deleted: tr.Deleted,
-		Assignments: tr.assignments(), Stable: last.Release, Fallback: last.Fallback, OlderGood: last.OlderGood,
+		Assignments: tr.withLingering(tr.assignments()), Stable: last.Release, Fallback: last.Fallback, OlderGood: last.OlderGood,
 		Stage: tr.prefetches(), Withdrawn: slices.Clone(tr.Withdrawn), Traffic: tr.trafficPolicy(), UpcomingSecrets: tr.upcomingSecrets(),
 		StopFirstThrough: tr.stopFirstThrough(),
 		StatedDrainMs:    fleet.StatedDrainMs(tr.Spec.GetRun()),

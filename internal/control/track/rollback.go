@@ -464,11 +464,11 @@ func (tr Editor) RecallRelease(r *api.Release, hosts []byte, decided *api.Stamp)
 
 // RollsBack reports whether a command is of a kind that only takes a release away from hosts.
 func RollsBack(cmd *api.Command) bool {
-	return cmd.GetRollback() != nil || cmd.GetFail() != nil || cmd.GetSteer().GetAction() == api.SteerRequest_ACTION_ABORT
+	return cmd.GetRollback() != nil || cmd.GetFollowRollback() != nil || cmd.GetFail() != nil || cmd.GetSteer().GetAction() == api.SteerRequest_ACTION_ABORT
 }
 
 // TurnsBack reports whether a command gives hosts their turns to follow a rollback.
 func (tr *Track) TurnsBack(cmd *api.Command) bool {
 	_, turn := cmd.GetKind().(*api.Command_LetSwitch)
-	return turn && TakingTurnsBack(tr.Turns)
+	return turn && TakingTurnsBack(tr.Turns) || cmd.GetEndLingering() != nil
 }

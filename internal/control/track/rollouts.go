@@ -149,7 +149,7 @@ func (tr *Track) rolloutOfBuild(by string, build *api.Build, commit *api.Commit,
 
 // newRollout returns a rollout of a release, which it takes over, with its counted hosts and policy fixed. It does not change the state.
 func (tr *Track) newRollout(stage int, by string, release *api.Release) (*api.Rollout, error) {
-	if err := cmp.Or(orders.CheckUnderstood(tr.Name(), tr.Spec), tr.checkReplace(release)); err != nil {
+	if err := cmp.Or(orders.CheckUnderstood(tr.Name(), tr.Spec), tr.checkReplace(release), tr.CheckOrder(release)); err != nil {
 		return nil, err
 	}
 	counted, stageName := tr.CountedIn(stage), lists.At(tr.Spec.Stages, stage).GetName()
@@ -217,6 +217,7 @@ func (tr *Track) keepControl(r *api.Rollout) {
 func (tr Editor) AddRollout(r *api.Rollout) {
 	tr.keepControl(r)
 	tr.Rollouts, tr.PolicyWithLogins = append(tr.Rollouts, r), nil
+	tr.endLingering()
 	tr.HideLogins(r)
 }
 

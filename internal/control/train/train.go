@@ -369,6 +369,9 @@ func (t *Train) describeBlocked(svc *state.Service, blocked *roaring.Bitmap) str
 
 // whyNotReady says what must happen before the train can take a commit.
 func (t *Train) whyNotReady(svc *state.Service, e *judge.Entry, gated bool) rollout.Wait {
+	if earlier := waitForEarlier(svc, e); earlier.What != "" {
+		return earlier
+	}
 	fault := e.Fault
 	switch held := svc.HeldFromBefore(e); {
 	case held != nil:

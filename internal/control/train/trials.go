@@ -22,7 +22,7 @@ import (
 // dueRound returns the command that begins a round whose time has come, or nil.
 func (k *Canaries) dueRound(svc *state.Service) *api.BeginRound {
 	for _, e := range svc.Line() {
-		if e.Next == nil {
+		if e.Next == nil || svc.RoundIsHeld(e.Next.Round) {
 			continue
 		} else if k.Now() < e.Next.Due {
 			k.WakeAt(svc.Name(), e.Next.Due)

@@ -60,6 +60,10 @@ func Run(seed uint64, mix Mix, trace io.Writer) Report {
 	w := newRun(seed, stormPace, trace)
 	w.drawFeatures(seed, mix)
 	w.note("the features are %v", w.has)
+	if w.has[Order] {
+		w.playChain()
+		return w.report(seed)
+	}
 	if w.populate(w.drawService()); w.has[Hotfixes] {
 		w.prepareHotfixes(0.1)
 	}
@@ -114,7 +118,13 @@ func (w *run) converge() {
 }
 
 // A fleetSize says how many nodes of each kind a fleet has, beside its two stores.
-type fleetSize struct{ controllers, relays, hosts, canaries, builders int }
+type fleetSize struct {
+	controllers, relays, hosts, canaries, builders int
+	// These are set only for a fleet of several services: each host's labels, and what the builders build.
+	labels     []map[string]string
+	repository world.Repository
+	services   []string
+}
 
 // drawService draws the service file, and a fleet for it. Now and then that is large enough for a rollout to succeed although one
 // host is missing.
@@ -190,6 +200,9 @@ func (w *run) startFleet(size fleetSize, define func() error) {
 		if host.Rack = fmt.Sprint("rack-", i/6); i >= size.hosts {
 			host.Labels = map[string]string{"canary": "yes"}
 		}
+		if size.labels != nil {
+			host.Labels = size.labels[i]
+		}
 		members = append(members, host)
 	}
 	if err := errors.Join(w.Enrol(members), define()); err != nil {
@@ -198,10 +211,13 @@ func (w *run) startFleet(size fleetSize, define func() error) {
 	for number := range uint32(size.hosts + size.canaries) {
 		w.addHost(w.Log.Truth.Host(number + 1))
 	}
+	if size.repository == nil {
+		size.repository, size.services = repository{w}, []string{serviceName}
+		defer w.every(lookForTipsEvery, w.people.acceptForcePush)
+	}
 	for i := range size.builders {
 		builder := w.newProcess(node(api.Role_ROLE_BUILDER, i, i%regions))
 		builder.Side = world.AnySide
-		w.AddBuilder(builder, repository{w}, []string{serviceName})
+		w.AddBuilder(builder, size.repository, size.services)
 	}
-	w.every(lookForTipsEvery, w.people.acceptForcePush)
 }

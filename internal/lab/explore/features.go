@@ -32,6 +32,8 @@ const (
 	LostHosts Feature = "lost-hosts"
 	// SlowBuilds has commits come in bursts, and builds take so long that commits get probes. A run has it only if it is asked for.
 	SlowBuilds Feature = "slow-builds"
+	// Order plays three services of one branch, each after the one before, in place of the usual one. A run has it only if it is asked for.
+	Order Feature = "order"
 	// Pins has operators pin and unpin hosts. A run has it only if it is asked for.
 	Pins Feature = "pins"
 	// Hotfixes has operators ship refs ahead of the branch. A run has it only if it is asked for.
@@ -39,7 +41,7 @@ const (
 )
 
 // Features lists them all. A seed draws each by itself, so any range of seeds mixes them in every way.
-var Features = []Feature{Canaries, Reverts, Stages, StopFirst, Turns, Outages, Settings, UntidyGit, GoingBack, SlowServers, LostHosts, SlowBuilds, Pins, Hotfixes}
+var Features = []Feature{Canaries, Reverts, Stages, StopFirst, Turns, Outages, Settings, UntidyGit, GoingBack, SlowServers, LostHosts, SlowBuilds, Order, Pins, Hotfixes}
 
 // A Mix overrides a seed's draw of some features. The zero Mix overrides none.
 type Mix map[Feature]bool
@@ -73,7 +75,7 @@ func (w *run) drawFeatures(seed uint64, mix Mix) {
 		switch f {
 		case GoingBack:
 			w.has[f] = seed%2 == 1
-		case SlowServers, LostHosts, SlowBuilds, Pins, Hotfixes:
+		case SlowServers, LostHosts, Order, SlowBuilds, Pins, Hotfixes:
 		default:
 			w.has[f] = w.chance(0.5)
 		}

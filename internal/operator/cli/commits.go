@@ -204,6 +204,9 @@ func (a *app) printCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
 		t.addf("Time", "%s queued, %s building, %s transferring, %s starting, %s baking",
 			millis(found.QueueMs), millis(found.BuildMs), millis(found.TransferMs), millis(found.StartMs), millis(found.BakeMs))
 	}
+	if found.AfterMs > 0 {
+		t.addf("", "%s of the queueing was a wait for earlier services", millis(found.AfterMs))
+	}
 	a.printf("%s", t)
 	if len(commit.GetFailedOn()) > 0 && found.Stage == fleet.CommitReverted {
 		a.printf("\nSee `fleetwave logs build %s --service %s`.", short(commit.Id), found.Service)

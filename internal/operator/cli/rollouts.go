@@ -179,12 +179,16 @@ func (a *app) printRollout(r *api.Rollout) {
 
 func (a *app) rollbackCommand() *cobra.Command {
 	var request api.RollbackRequest
+	var dryRun bool
 	c := a.order("rollback SERVICE", "End the running rollout, or else undo the last success, and bar its build",
 		func(ctx context.Context, key string, args []string) error {
 			request.Key, request.Service = key, args[0]
-			if err := a.aim(ctx, &request); err != nil {
+			if dryRun {
+				return a.previewRollback(ctx, &request)
+			} else if err := a.aim(ctx, &request); err != nil {
 				return err
 			}
+			a.noteFollowers(ctx, &request)
 			r, err := a.client.Rollback(ctx, &request)
 			if err != nil {
 				return orderError(err, key)
@@ -211,6 +215,8 @@ func (a *app) rollbackCommand() *cobra.Command {
 	c.Flags().StringVar(&request.To, "to", "", "undo every release after the one with this rollout, build or commit `id`; history lists those that are kept")
 	c.Flags().StringVar(&request.Secret, "secret", "", "only return the secret of this `name` to its previous version; nothing else does that")
 	c.Flags().Uint32Var(&request.SecretVersion, "version", 0, "with --secret, the `version` to take away (default: look it up)")
+	c.Flags().BoolVar(&dryRun, "dry-run", false, "show all that would change, in this service and in those that come after it, and change nothing")
+	c.Flags().BoolVar(&request.Alone, "alone", false, "leave the services that come after this one as they are, even if they were built on what goes")
 	c.MarkFlagsMutuallyExclusive("secret", "rollout")
 	c.MarkFlagsMutuallyExclusive("to", "secret", "stage")
 	return a.onService(c)

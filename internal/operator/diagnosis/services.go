@@ -48,7 +48,7 @@ func sourceProblems(services []*api.ServiceStatus) (problems []Problem) {
 func serviceProblems(s *api.ServiceStatus) []Problem {
 	problems := slices.Concat(programsFailing(s), departedHosts(s), rollingBack(s), lateForRollback(s), blockedRollback(s), deadCanaries(s), badCommits(s), forgeProblems(s), lostBuild(s),
 		droppedWebhooks(s), waitingForOrders(s), rejectedSettings(s), repeatedInVain(s), dataProblems(s))
-	problems = slices.Concat(problems, neededReplicas(s), blockedDrain(s))
+	problems = slices.Concat(problems, neededReplicas(s), blockedDrain(s), orderProblems(s))
 	for i := range problems {
 		problems[i].Subject, problems[i].Services = s.Service, []string{s.Service}
 	}

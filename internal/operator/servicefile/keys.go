@@ -18,6 +18,8 @@ func serviceFields(s *api.Service) fields {
 		"name": text(&s.Name),
 		// Where builds come from. Leave it out if you only use `ship`.
 		"source": section(&s.Source, sourceFields),
+		// Up to 16 services of the same branch. A commit reaches no host of this one until it is live or ignored in those.
+		"after": func(v value) { s.After = v.texts() },
 		// How a host runs a build. A change here rolls out by itself.
 		"run": section(&s.Run, func(r *api.Run) fields { return runFields(r, s) }),
 		// Labels, each with a value or a list. A host must match all. `name`, `region` and `rack` count too. Default: all hosts. A service with secrets must state it, as `{}` for all.

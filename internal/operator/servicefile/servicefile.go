@@ -48,6 +48,11 @@ func ReadAll(path string) ([]*api.Service, error) {
 			return nil, fmt.Errorf("%s: source.repository of %s is neither a URL nor a full path: for one in this file's folder, begin it with ./", path, s.Name)
 		}
 	}
+	if err != nil {
+		return nil, err
+	} else if services, err = fleet.EarliestFirst(services); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	return services, err
 }
 

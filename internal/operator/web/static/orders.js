@@ -69,6 +69,7 @@ const orders = {
         : h('b', 'There is no earlier build, so the hosts will run nothing.'),
       r.stage && ' So does any other stage that gets this release, or a later one, meanwhile.',
       !r.ending && (r.previous ? ' If the rollout succeeds first, it is withdrawn.' : ' If the rollout succeeds first, this order is refused.'),
+      r.followers && h('b', ` What was built on its commits goes back first, in the services after it: ${r.followers}.`),
       ' A service with a source then stays frozen until someone thaws it. One that is shipped by hand is not frozen.'],
     ],
   },

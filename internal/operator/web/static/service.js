@@ -48,7 +48,7 @@ const differenceLink = (r, label) => h('a', {href: over({from: r.previous.rollou
 
 function rollbackOf(rollout, status, detail) {
   const undone = toUndo(rollout, detail.history);
-  return undone && reachOfRollback(undone, status, detail);
+  return undone && {...reachOfRollback(undone, status, detail), followers: status.followers};
 }
 
 // The buttons keep their order as rollouts come and go.
