@@ -2972,6 +2972,8 @@ type RollbackRequest struct {
 	// Hosts stop a program that has been rolled back before they start its successor, even if it is healthy. If the rollout has been
 	// rolled back already, that is all that the order does.
 	StopFirst bool `protobuf:"varint,640,opt,name=stop_first,json=stopFirst,proto3" json:"stop_first,omitempty"`
+	// The services that come after this one keep what they run, even if that was built on the commits that go.
+	Alone bool `protobuf:"varint,10600,opt,name=alone,proto3" json:"alone,omitempty"`
 	// If set, every release after this one is undone. It is named by its rollout, its build or its commit.
 	To string `protobuf:"bytes,580,opt,name=to,proto3" json:"to,omitempty"`
 	// If set, only this secret goes back, to its previous version. No other rollback changes a secret's version.
@@ -3050,6 +3052,13 @@ func (x *RollbackRequest) GetStage() string {
 func (x *RollbackRequest) GetStopFirst() bool {
 	if x != nil {
 		return x.StopFirst
+	}
+	return false
+}
+
+func (x *RollbackRequest) GetAlone() bool {
+	if x != nil {
+		return x.Alone
 	}
 	return false
 }
@@ -3419,7 +3428,10 @@ func (x *GetCommitRequest) GetCommit() string {
 type GetCommitResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Commit  *Commit                `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
+	// What the commit is waiting for in an earlier service, and the part of queue_ms that it has spent on such waits.
+	Awaited *Awaited `protobuf:"bytes,10600,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	AfterMs int64    `protobuf:"varint,10601,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
+	Commit  *Commit  `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
 	// As in CommitState.
 	Stage       string `protobuf:"bytes,3,opt,name=stage,proto3" json:"stage,omitempty"`
 	Explanation string `protobuf:"bytes,4,opt,name=explanation,proto3" json:"explanation,omitempty"`
@@ -3499,6 +3511,20 @@ func (x *GetCommitResponse) GetService() string {
 		return x.Service
 	}
 	return ""
+}
+
+func (x *GetCommitResponse) GetAwaited() *Awaited {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
+func (x *GetCommitResponse) GetAfterMs() int64 {
+	if x != nil {
+		return x.AfterMs
+	}
+	return 0
 }
 
 func (x *GetCommitResponse) GetCommit() *Commit {
@@ -6938,8 +6964,13 @@ func (x *StatusResponse) GetFleetMs() int64 {
 type ServiceStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Epoch   uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	At      *Stamp                 `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
+	// The services that it comes after, and in words the first of those that come after it.
+	After     []string `protobuf:"bytes,10600,rep,name=after,proto3" json:"after,omitempty"`
+	Followers string   `protobuf:"bytes,10601,opt,name=followers,proto3" json:"followers,omitempty"`
+	// Set if the stable release has a commit that an earlier service has rolled back. It says why.
+	Stranded string `protobuf:"bytes,10602,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	Epoch    uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	At       *Stamp `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
 	// For how long the leader has kept a newer status back, because it is not durable. All else here is that old.
 	WithheldMs   int64  `protobuf:"varint,5900,opt,name=withheld_ms,json=withheldMs,proto3" json:"withheld_ms,omitempty"`
 	StableBuild  string `protobuf:"bytes,4,opt,name=stable_build,json=stableBuild,proto3" json:"stable_build,omitempty"`
@@ -7067,6 +7098,27 @@ func (*ServiceStatus) Descriptor() ([]byte, []int) {
 func (x *ServiceStatus) GetService() string {
 	if x != nil {
 		return x.Service
+	}
+	return ""
+}
+
+func (x *ServiceStatus) GetAfter() []string {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *ServiceStatus) GetFollowers() string {
+	if x != nil {
+		return x.Followers
+	}
+	return ""
+}
+
+func (x *ServiceStatus) GetStranded() string {
+	if x != nil {
+		return x.Stranded
 	}
 	return ""
 }
@@ -10204,7 +10256,7 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\ffleetwave.v1\x1a\x11commitstate.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\fevents.proto\x1a\vfleet.proto\x1a\rrestart.proto\"\x06\n" +
+	"\rcontrol.proto\x12\ffleetwave.v1\x1a\vafter.proto\x1a\x11commitstate.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\fevents.proto\x1a\vfleet.proto\x1a\rrestart.proto\"\x06\n" +
 	"\x04Done\"\xde\x02\n" +
 	"\x13ApplyServiceRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
@@ -10424,7 +10476,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05pause\x18\x03 \x01(\tR\x05pause\x12%\n" +
 	"\x0esecret_version\x18\x04 \x01(\rR\rsecretVersion\x12\x16\n" +
 	"\x06freeze\x18\x05 \x01(\tR\x06freeze\x12\x10\n" +
-	"\x03bar\x18\x06 \x01(\tR\x03bar\"\xf8\x01\n" +
+	"\x03bar\x18\x06 \x01(\tR\x03bar\"\x8f\x02\n" +
 	"\x0fRollbackRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
@@ -10432,7 +10484,8 @@ const file_control_proto_rawDesc = "" +
 	"\arollout\x18\x04 \x01(\tR\arollout\x12\x15\n" +
 	"\x05stage\x18\xaa\x01 \x01(\tR\x05stage\x12\x1e\n" +
 	"\n" +
-	"stop_first\x18\x80\x05 \x01(\bR\tstopFirst\x12\x0f\n" +
+	"stop_first\x18\x80\x05 \x01(\bR\tstopFirst\x12\x15\n" +
+	"\x05alone\x18\xe8R \x01(\bR\x05alone\x12\x0f\n" +
 	"\x02to\x18\xc4\x04 \x01(\tR\x02to\x12\x17\n" +
 	"\x06secret\x18\xc5\x04 \x01(\tR\x06secret\x12&\n" +
 	"\x0esecret_version\x18\x88@ \x01(\rR\rsecretVersion\"\xb2\x01\n" +
@@ -10469,9 +10522,11 @@ const file_control_proto_rawDesc = "" +
 	"\fACTION_ABORT\x10\x04\"D\n" +
 	"\x10GetCommitRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
-	"\x06commit\x18\x02 \x01(\tR\x06commit\"\xf3\a\n" +
+	"\x06commit\x18\x02 \x01(\tR\x06commit\"\xc1\b\n" +
 	"\x11GetCommitResponse\x12\x18\n" +
-	"\aservice\x18\x01 \x01(\tR\aservice\x12,\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x120\n" +
+	"\aawaited\x18\xe8R \x01(\v2\x15.fleetwave.v1.AwaitedR\aawaited\x12\x1a\n" +
+	"\bafter_ms\x18\xe9R \x01(\x03R\aafterMs\x12,\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\x12\x14\n" +
 	"\x05stage\x18\x03 \x01(\tR\x05stage\x12 \n" +
 	"\vexplanation\x18\x04 \x01(\tR\vexplanation\x12\x18\n" +
@@ -10813,9 +10868,12 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xcf\x13\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xa2\x14\n" +
 	"\rServiceStatus\x12\x18\n" +
-	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x15\n" +
+	"\x05after\x18\xe8R \x03(\tR\x05after\x12\x1d\n" +
+	"\tfollowers\x18\xe9R \x01(\tR\tfollowers\x12\x1b\n" +
+	"\bstranded\x18\xeaR \x01(\tR\bstranded\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
 	"\x02at\x18\x03 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12 \n" +
 	"\vwithheld_ms\x18\x8c. \x01(\x03R\n" +
@@ -11136,7 +11194,7 @@ const file_control_proto_rawDesc = "" +
 	"\x16BOTTLENECK_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fBOTTLENECK_DISK\x10\x01\x12\x13\n" +
 	"\x0fBOTTLENECK_LINK\x10\x02\x12\x18\n" +
-	"\x14BOTTLENECK_PROCESSOR\x10\x032\xe6\x1e\n" +
+	"\x14BOTTLENECK_PROCESSOR\x10\x032\xb7\x1f\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -11156,7 +11214,8 @@ const file_control_proto_rawDesc = "" +
 	"GetRollout\x12\x1f.fleetwave.v1.GetRolloutRequest\x1a\x15.fleetwave.v1.Rollout\x12U\n" +
 	"\fListRollouts\x12!.fleetwave.v1.ListRolloutsRequest\x1a\".fleetwave.v1.ListRolloutsResponse\x12O\n" +
 	"\n" +
-	"FindTarget\x12\x1f.fleetwave.v1.FindTargetRequest\x1a .fleetwave.v1.FindTargetResponse\x12@\n" +
+	"FindTarget\x12\x1f.fleetwave.v1.FindTargetRequest\x1a .fleetwave.v1.FindTargetResponse\x12O\n" +
+	"\x0fPreviewRollback\x12\x1d.fleetwave.v1.RollbackRequest\x1a\x1d.fleetwave.v1.RollbackPreview\x12@\n" +
 	"\bRollback\x12\x1d.fleetwave.v1.RollbackRequest\x1a\x15.fleetwave.v1.Rollout\x12;\n" +
 	"\aLiftBar\x12\x1c.fleetwave.v1.LiftBarRequest\x1a\x12.fleetwave.v1.Done\x12:\n" +
 	"\x05Steer\x12\x1a.fleetwave.v1.SteerRequest\x1a\x15.fleetwave.v1.Rollout\x12F\n" +
@@ -11382,27 +11441,29 @@ var file_control_proto_goTypes = []any{
 	(*Node)(nil),                        // 140: fleetwave.v1.Node
 	(*Policy)(nil),                      // 141: fleetwave.v1.Policy
 	(*Rollout)(nil),                     // 142: fleetwave.v1.Rollout
-	(*Commit)(nil),                      // 143: fleetwave.v1.Commit
-	(CommitState_Reason)(0),             // 144: fleetwave.v1.CommitState.Reason
-	(*CanaryRun)(nil),                   // 145: fleetwave.v1.CanaryRun
-	(Role)(0),                           // 146: fleetwave.v1.Role
-	(*Limits)(nil),                      // 147: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 148: fleetwave.v1.Incident
-	(*PinStatus)(nil),                   // 149: fleetwave.v1.PinStatus
-	(*Proposal)(nil),                    // 150: fleetwave.v1.Proposal
-	(*RestartRequest)(nil),              // 151: fleetwave.v1.RestartRequest
-	(*ListEndpointsRequest)(nil),        // 152: fleetwave.v1.ListEndpointsRequest
-	(*SetAccessRequest)(nil),            // 153: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 154: fleetwave.v1.GetAccessRequest
-	(*ListEventsRequest)(nil),           // 155: fleetwave.v1.ListEventsRequest
-	(*ListProvidersRequest)(nil),        // 156: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 157: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 158: fleetwave.v1.Build
-	(*RestartResponse)(nil),             // 159: fleetwave.v1.RestartResponse
-	(*ListEndpointsResponse)(nil),       // 160: fleetwave.v1.ListEndpointsResponse
-	(*GetAccessResponse)(nil),           // 161: fleetwave.v1.GetAccessResponse
-	(*ListEventsResponse)(nil),          // 162: fleetwave.v1.ListEventsResponse
-	(*ListProvidersResponse)(nil),       // 163: fleetwave.v1.ListProvidersResponse
+	(*Awaited)(nil),                     // 143: fleetwave.v1.Awaited
+	(*Commit)(nil),                      // 144: fleetwave.v1.Commit
+	(CommitState_Reason)(0),             // 145: fleetwave.v1.CommitState.Reason
+	(*CanaryRun)(nil),                   // 146: fleetwave.v1.CanaryRun
+	(Role)(0),                           // 147: fleetwave.v1.Role
+	(*Limits)(nil),                      // 148: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 149: fleetwave.v1.Incident
+	(*PinStatus)(nil),                   // 150: fleetwave.v1.PinStatus
+	(*Proposal)(nil),                    // 151: fleetwave.v1.Proposal
+	(*RestartRequest)(nil),              // 152: fleetwave.v1.RestartRequest
+	(*ListEndpointsRequest)(nil),        // 153: fleetwave.v1.ListEndpointsRequest
+	(*SetAccessRequest)(nil),            // 154: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 155: fleetwave.v1.GetAccessRequest
+	(*ListEventsRequest)(nil),           // 156: fleetwave.v1.ListEventsRequest
+	(*ListProvidersRequest)(nil),        // 157: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 158: fleetwave.v1.SignInRequest
+	(*Build)(nil),                       // 159: fleetwave.v1.Build
+	(*RollbackPreview)(nil),             // 160: fleetwave.v1.RollbackPreview
+	(*RestartResponse)(nil),             // 161: fleetwave.v1.RestartResponse
+	(*ListEndpointsResponse)(nil),       // 162: fleetwave.v1.ListEndpointsResponse
+	(*GetAccessResponse)(nil),           // 163: fleetwave.v1.GetAccessResponse
+	(*ListEventsResponse)(nil),          // 164: fleetwave.v1.ListEventsResponse
+	(*ListProvidersResponse)(nil),       // 165: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
 	132, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
@@ -11439,261 +11500,264 @@ var file_control_proto_depIdxs = []int32{
 	40,  // 31: fleetwave.v1.FindTargetRequest.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
 	37,  // 32: fleetwave.v1.FindTargetResponse.target:type_name -> fleetwave.v1.OrderTarget
 	1,   // 33: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	143, // 34: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	43,  // 35: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	143, // 36: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
-	44,  // 37: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	90,  // 38: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
-	90,  // 39: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
-	144, // 40: fleetwave.v1.GetCommitResponse.reason:type_name -> fleetwave.v1.CommitState.Reason
-	96,  // 41: fleetwave.v1.GetCommitResponse.shortage:type_name -> fleetwave.v1.Shortage
-	136, // 42: fleetwave.v1.PinRequest.hosts:type_name -> fleetwave.v1.Selector
-	136, // 43: fleetwave.v1.UnpinRequest.hosts:type_name -> fleetwave.v1.Selector
-	133, // 44: fleetwave.v1.Hotfix.ordered:type_name -> fleetwave.v1.Stamp
-	143, // 45: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	55,  // 46: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
-	145, // 47: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
-	136, // 48: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	61,  // 49: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	140, // 50: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	62,  // 51: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
-	2,   // 52: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	121, // 53: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	136, // 54: fleetwave.v1.ChangeNodeRequest.hosts:type_name -> fleetwave.v1.Selector
-	146, // 55: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	136, // 56: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	147, // 57: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	71,  // 58: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	133, // 59: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	140, // 60: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	122, // 61: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
-	123, // 62: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	124, // 63: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	125, // 64: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	126, // 65: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
-	127, // 66: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	3,   // 67: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	140, // 68: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	139, // 69: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
-	86,  // 70: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	133, // 71: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	142, // 72: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	134, // 73: fleetwave.v1.ServiceStatus.restart:type_name -> fleetwave.v1.Restart
-	98,  // 74: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	99,  // 75: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	101, // 76: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	22,  // 77: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	97,  // 78: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	95,  // 79: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	143, // 80: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	143, // 81: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	148, // 82: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	93,  // 83: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	87,  // 84: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
-	90,  // 85: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
-	90,  // 86: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
-	90,  // 87: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
-	90,  // 88: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
-	143, // 89: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
-	96,  // 90: fleetwave.v1.ServiceStatus.shortage:type_name -> fleetwave.v1.Shortage
-	91,  // 91: fleetwave.v1.ServiceStatus.absentees:type_name -> fleetwave.v1.Absentees
-	92,  // 92: fleetwave.v1.ServiceStatus.stragglers:type_name -> fleetwave.v1.Stragglers
-	149, // 93: fleetwave.v1.ServiceStatus.pins:type_name -> fleetwave.v1.PinStatus
-	90,  // 94: fleetwave.v1.ServiceStatus.drained:type_name -> fleetwave.v1.SomeHosts
-	90,  // 95: fleetwave.v1.ServiceStatus.awaiting_drain:type_name -> fleetwave.v1.SomeHosts
-	90,  // 96: fleetwave.v1.ServiceStatus.needed_replicas:type_name -> fleetwave.v1.SomeHosts
-	90,  // 97: fleetwave.v1.ServiceStatus.drain_waits_for:type_name -> fleetwave.v1.SomeHosts
-	50,  // 98: fleetwave.v1.ServiceStatus.hotfixes:type_name -> fleetwave.v1.HotfixStatus
-	90,  // 99: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	90,  // 100: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	90,  // 101: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	89,  // 102: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
-	88,  // 103: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
-	90,  // 104: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
-	90,  // 105: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
-	90,  // 106: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
-	90,  // 107: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
-	90,  // 108: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
-	90,  // 109: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
-	136, // 110: fleetwave.v1.Absentees.selector:type_name -> fleetwave.v1.Selector
-	90,  // 111: fleetwave.v1.Stragglers.hosts:type_name -> fleetwave.v1.SomeHosts
-	0,   // 112: fleetwave.v1.Stragglers.bottleneck:type_name -> fleetwave.v1.Bottleneck
-	94,  // 113: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	133, // 114: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	145, // 115: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	98,  // 116: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	101, // 117: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	100, // 118: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	98,  // 119: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	0,   // 120: fleetwave.v1.Flow.waits_for:type_name -> fleetwave.v1.Bottleneck
-	140, // 121: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	139, // 122: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	143, // 123: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	128, // 124: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	129, // 125: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	130, // 126: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	131, // 127: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	132, // 128: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	143, // 129: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	113, // 130: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	113, // 131: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	138, // 132: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
-	110, // 133: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	132, // 134: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	113, // 135: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	150, // 136: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	150, // 137: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	111, // 138: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	111, // 139: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	5,   // 140: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	17,  // 141: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	18,  // 142: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	23,  // 143: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	17,  // 144: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	17,  // 145: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	9,   // 146: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	12,  // 147: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	14,  // 148: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	25,  // 149: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	28,  // 150: fleetwave.v1.Control.GetStoresToAvoid:input_type -> fleetwave.v1.GetStoresToAvoidRequest
-	30,  // 151: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	31,  // 152: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	32,  // 153: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	33,  // 154: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	35,  // 155: fleetwave.v1.Control.FindTarget:input_type -> fleetwave.v1.FindTargetRequest
-	38,  // 156: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	40,  // 157: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	41,  // 158: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	151, // 159: fleetwave.v1.Control.Restart:input_type -> fleetwave.v1.RestartRequest
-	39,  // 160: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	42,  // 161: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	54,  // 162: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	57,  // 163: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	53,  // 164: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	46,  // 165: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
-	46,  // 166: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
-	46,  // 167: fleetwave.v1.Control.AcceptTip:input_type -> fleetwave.v1.CommitOrder
-	47,  // 168: fleetwave.v1.Control.Pin:input_type -> fleetwave.v1.PinRequest
-	48,  // 169: fleetwave.v1.Control.Unpin:input_type -> fleetwave.v1.UnpinRequest
-	49,  // 170: fleetwave.v1.Control.Hotfix:input_type -> fleetwave.v1.HotfixRequest
-	45,  // 171: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	59,  // 172: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	152, // 173: fleetwave.v1.Control.ListEndpoints:input_type -> fleetwave.v1.ListEndpointsRequest
-	63,  // 174: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	65,  // 175: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	64,  // 176: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	153, // 177: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	154, // 178: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	68,  // 179: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	67,  // 180: fleetwave.v1.Control.FinishUpgrade:input_type -> fleetwave.v1.FinishUpgradeRequest
-	69,  // 181: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	155, // 182: fleetwave.v1.Control.ListEvents:input_type -> fleetwave.v1.ListEventsRequest
-	7,   // 183: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
-	75,  // 184: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	77,  // 185: fleetwave.v1.Control.HandOver:input_type -> fleetwave.v1.HandOverRequest
-	78,  // 186: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	76,  // 187: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	76,  // 188: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	80,  // 189: fleetwave.v1.Control.SetRecoveryKey:input_type -> fleetwave.v1.SetRecoveryKeyRequest
-	72,  // 190: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	74,  // 191: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	79,  // 192: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	81,  // 193: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
-	83,  // 194: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	84,  // 195: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	84,  // 196: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	102, // 197: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	156, // 198: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	157, // 199: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	105, // 200: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	108, // 201: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	15,  // 202: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	107, // 203: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	103, // 204: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
-	109, // 205: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	110, // 206: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	117, // 207: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	119, // 208: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	114, // 209: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	116, // 210: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	52,  // 211: fleetwave.v1.Building.ReportHotfix:input_type -> fleetwave.v1.HotfixReport
-	6,   // 212: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	4,   // 213: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	19,  // 214: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	24,  // 215: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	4,   // 216: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	4,   // 217: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	10,  // 218: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	13,  // 219: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	4,   // 220: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	26,  // 221: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	29,  // 222: fleetwave.v1.Control.GetStoresToAvoid:output_type -> fleetwave.v1.GetStoresToAvoidResponse
-	158, // 223: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	142, // 224: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	142, // 225: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	34,  // 226: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	36,  // 227: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
-	142, // 228: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	4,   // 229: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	142, // 230: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	159, // 231: fleetwave.v1.Control.Restart:output_type -> fleetwave.v1.RestartResponse
-	142, // 232: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	43,  // 233: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	56,  // 234: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	58,  // 235: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	4,   // 236: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	4,   // 237: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
-	4,   // 238: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
-	4,   // 239: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
-	4,   // 240: fleetwave.v1.Control.Pin:output_type -> fleetwave.v1.Done
-	4,   // 241: fleetwave.v1.Control.Unpin:output_type -> fleetwave.v1.Done
-	4,   // 242: fleetwave.v1.Control.Hotfix:output_type -> fleetwave.v1.Done
-	4,   // 243: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	60,  // 244: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	160, // 245: fleetwave.v1.Control.ListEndpoints:output_type -> fleetwave.v1.ListEndpointsResponse
-	140, // 246: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	66,  // 247: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	4,   // 248: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	4,   // 249: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	161, // 250: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	4,   // 251: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	4,   // 252: fleetwave.v1.Control.FinishUpgrade:output_type -> fleetwave.v1.Done
-	70,  // 253: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	162, // 254: fleetwave.v1.Control.ListEvents:output_type -> fleetwave.v1.ListEventsResponse
-	8,   // 255: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
-	4,   // 256: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	4,   // 257: fleetwave.v1.Control.HandOver:output_type -> fleetwave.v1.Done
-	79,  // 258: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	4,   // 259: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	4,   // 260: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	4,   // 261: fleetwave.v1.Control.SetRecoveryKey:output_type -> fleetwave.v1.Done
-	73,  // 262: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	4,   // 263: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	82,  // 264: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	19,  // 265: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
-	4,   // 266: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	85,  // 267: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	85,  // 268: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	106, // 269: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	163, // 270: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	106, // 271: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	106, // 272: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	139, // 273: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	16,  // 274: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	4,   // 275: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	104, // 276: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
-	4,   // 277: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	112, // 278: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	118, // 279: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	4,   // 280: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	115, // 281: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	4,   // 282: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	4,   // 283: fleetwave.v1.Building.ReportHotfix:output_type -> fleetwave.v1.Done
-	212, // [212:284] is the sub-list for method output_type
-	140, // [140:212] is the sub-list for method input_type
-	140, // [140:140] is the sub-list for extension type_name
-	140, // [140:140] is the sub-list for extension extendee
-	0,   // [0:140] is the sub-list for field type_name
+	143, // 34: fleetwave.v1.GetCommitResponse.awaited:type_name -> fleetwave.v1.Awaited
+	144, // 35: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	43,  // 36: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
+	144, // 37: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	44,  // 38: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
+	90,  // 39: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
+	90,  // 40: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
+	145, // 41: fleetwave.v1.GetCommitResponse.reason:type_name -> fleetwave.v1.CommitState.Reason
+	96,  // 42: fleetwave.v1.GetCommitResponse.shortage:type_name -> fleetwave.v1.Shortage
+	136, // 43: fleetwave.v1.PinRequest.hosts:type_name -> fleetwave.v1.Selector
+	136, // 44: fleetwave.v1.UnpinRequest.hosts:type_name -> fleetwave.v1.Selector
+	133, // 45: fleetwave.v1.Hotfix.ordered:type_name -> fleetwave.v1.Stamp
+	144, // 46: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	55,  // 47: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
+	146, // 48: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	136, // 49: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	61,  // 50: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	140, // 51: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	62,  // 52: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	2,   // 53: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
+	121, // 54: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	136, // 55: fleetwave.v1.ChangeNodeRequest.hosts:type_name -> fleetwave.v1.Selector
+	147, // 56: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	136, // 57: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	148, // 58: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	71,  // 59: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	133, // 60: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	140, // 61: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	122, // 62: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
+	123, // 63: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	124, // 64: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	125, // 65: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	126, // 66: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
+	127, // 67: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	3,   // 68: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	140, // 69: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	139, // 70: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
+	86,  // 71: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	133, // 72: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	142, // 73: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	134, // 74: fleetwave.v1.ServiceStatus.restart:type_name -> fleetwave.v1.Restart
+	98,  // 75: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	99,  // 76: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	101, // 77: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	22,  // 78: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	97,  // 79: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	95,  // 80: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	144, // 81: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	144, // 82: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	149, // 83: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	93,  // 84: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	87,  // 85: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
+	90,  // 86: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
+	90,  // 87: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
+	90,  // 88: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
+	90,  // 89: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
+	144, // 90: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
+	96,  // 91: fleetwave.v1.ServiceStatus.shortage:type_name -> fleetwave.v1.Shortage
+	91,  // 92: fleetwave.v1.ServiceStatus.absentees:type_name -> fleetwave.v1.Absentees
+	92,  // 93: fleetwave.v1.ServiceStatus.stragglers:type_name -> fleetwave.v1.Stragglers
+	150, // 94: fleetwave.v1.ServiceStatus.pins:type_name -> fleetwave.v1.PinStatus
+	90,  // 95: fleetwave.v1.ServiceStatus.drained:type_name -> fleetwave.v1.SomeHosts
+	90,  // 96: fleetwave.v1.ServiceStatus.awaiting_drain:type_name -> fleetwave.v1.SomeHosts
+	90,  // 97: fleetwave.v1.ServiceStatus.needed_replicas:type_name -> fleetwave.v1.SomeHosts
+	90,  // 98: fleetwave.v1.ServiceStatus.drain_waits_for:type_name -> fleetwave.v1.SomeHosts
+	50,  // 99: fleetwave.v1.ServiceStatus.hotfixes:type_name -> fleetwave.v1.HotfixStatus
+	90,  // 100: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	90,  // 101: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	90,  // 102: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	89,  // 103: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
+	88,  // 104: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
+	90,  // 105: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
+	90,  // 106: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
+	90,  // 107: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
+	90,  // 108: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
+	90,  // 109: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
+	90,  // 110: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
+	136, // 111: fleetwave.v1.Absentees.selector:type_name -> fleetwave.v1.Selector
+	90,  // 112: fleetwave.v1.Stragglers.hosts:type_name -> fleetwave.v1.SomeHosts
+	0,   // 113: fleetwave.v1.Stragglers.bottleneck:type_name -> fleetwave.v1.Bottleneck
+	94,  // 114: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	133, // 115: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	146, // 116: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	98,  // 117: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	101, // 118: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	100, // 119: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	98,  // 120: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	0,   // 121: fleetwave.v1.Flow.waits_for:type_name -> fleetwave.v1.Bottleneck
+	140, // 122: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	139, // 123: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	144, // 124: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	128, // 125: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	129, // 126: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	130, // 127: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	131, // 128: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	132, // 129: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	144, // 130: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	113, // 131: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	113, // 132: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	138, // 133: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
+	110, // 134: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	132, // 135: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	113, // 136: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	151, // 137: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	151, // 138: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	111, // 139: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	111, // 140: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	5,   // 141: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	17,  // 142: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	18,  // 143: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	23,  // 144: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	17,  // 145: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	17,  // 146: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	9,   // 147: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	12,  // 148: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	14,  // 149: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	25,  // 150: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	28,  // 151: fleetwave.v1.Control.GetStoresToAvoid:input_type -> fleetwave.v1.GetStoresToAvoidRequest
+	30,  // 152: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	31,  // 153: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	32,  // 154: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	33,  // 155: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	35,  // 156: fleetwave.v1.Control.FindTarget:input_type -> fleetwave.v1.FindTargetRequest
+	38,  // 157: fleetwave.v1.Control.PreviewRollback:input_type -> fleetwave.v1.RollbackRequest
+	38,  // 158: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	40,  // 159: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	41,  // 160: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	152, // 161: fleetwave.v1.Control.Restart:input_type -> fleetwave.v1.RestartRequest
+	39,  // 162: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	42,  // 163: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	54,  // 164: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	57,  // 165: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	53,  // 166: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	46,  // 167: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
+	46,  // 168: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
+	46,  // 169: fleetwave.v1.Control.AcceptTip:input_type -> fleetwave.v1.CommitOrder
+	47,  // 170: fleetwave.v1.Control.Pin:input_type -> fleetwave.v1.PinRequest
+	48,  // 171: fleetwave.v1.Control.Unpin:input_type -> fleetwave.v1.UnpinRequest
+	49,  // 172: fleetwave.v1.Control.Hotfix:input_type -> fleetwave.v1.HotfixRequest
+	45,  // 173: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	59,  // 174: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	153, // 175: fleetwave.v1.Control.ListEndpoints:input_type -> fleetwave.v1.ListEndpointsRequest
+	63,  // 176: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	65,  // 177: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	64,  // 178: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	154, // 179: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	155, // 180: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	68,  // 181: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	67,  // 182: fleetwave.v1.Control.FinishUpgrade:input_type -> fleetwave.v1.FinishUpgradeRequest
+	69,  // 183: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	156, // 184: fleetwave.v1.Control.ListEvents:input_type -> fleetwave.v1.ListEventsRequest
+	7,   // 185: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
+	75,  // 186: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	77,  // 187: fleetwave.v1.Control.HandOver:input_type -> fleetwave.v1.HandOverRequest
+	78,  // 188: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	76,  // 189: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	76,  // 190: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	80,  // 191: fleetwave.v1.Control.SetRecoveryKey:input_type -> fleetwave.v1.SetRecoveryKeyRequest
+	72,  // 192: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	74,  // 193: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	79,  // 194: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	81,  // 195: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
+	83,  // 196: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	84,  // 197: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	84,  // 198: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	102, // 199: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	157, // 200: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	158, // 201: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	105, // 202: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	108, // 203: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	15,  // 204: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	107, // 205: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	103, // 206: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
+	109, // 207: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	110, // 208: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	117, // 209: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	119, // 210: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	114, // 211: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	116, // 212: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	52,  // 213: fleetwave.v1.Building.ReportHotfix:input_type -> fleetwave.v1.HotfixReport
+	6,   // 214: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	4,   // 215: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	19,  // 216: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	24,  // 217: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	4,   // 218: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	4,   // 219: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	10,  // 220: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	13,  // 221: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	4,   // 222: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	26,  // 223: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	29,  // 224: fleetwave.v1.Control.GetStoresToAvoid:output_type -> fleetwave.v1.GetStoresToAvoidResponse
+	159, // 225: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	142, // 226: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	142, // 227: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	34,  // 228: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	36,  // 229: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
+	160, // 230: fleetwave.v1.Control.PreviewRollback:output_type -> fleetwave.v1.RollbackPreview
+	142, // 231: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	4,   // 232: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	142, // 233: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	161, // 234: fleetwave.v1.Control.Restart:output_type -> fleetwave.v1.RestartResponse
+	142, // 235: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	43,  // 236: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	56,  // 237: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	58,  // 238: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	4,   // 239: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	4,   // 240: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
+	4,   // 241: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
+	4,   // 242: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
+	4,   // 243: fleetwave.v1.Control.Pin:output_type -> fleetwave.v1.Done
+	4,   // 244: fleetwave.v1.Control.Unpin:output_type -> fleetwave.v1.Done
+	4,   // 245: fleetwave.v1.Control.Hotfix:output_type -> fleetwave.v1.Done
+	4,   // 246: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	60,  // 247: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	162, // 248: fleetwave.v1.Control.ListEndpoints:output_type -> fleetwave.v1.ListEndpointsResponse
+	140, // 249: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	66,  // 250: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	4,   // 251: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	4,   // 252: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	163, // 253: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	4,   // 254: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	4,   // 255: fleetwave.v1.Control.FinishUpgrade:output_type -> fleetwave.v1.Done
+	70,  // 256: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	164, // 257: fleetwave.v1.Control.ListEvents:output_type -> fleetwave.v1.ListEventsResponse
+	8,   // 258: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
+	4,   // 259: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	4,   // 260: fleetwave.v1.Control.HandOver:output_type -> fleetwave.v1.Done
+	79,  // 261: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	4,   // 262: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	4,   // 263: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	4,   // 264: fleetwave.v1.Control.SetRecoveryKey:output_type -> fleetwave.v1.Done
+	73,  // 265: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	4,   // 266: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	82,  // 267: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	19,  // 268: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
+	4,   // 269: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	85,  // 270: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	85,  // 271: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	106, // 272: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	165, // 273: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	106, // 274: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	106, // 275: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	139, // 276: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	16,  // 277: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	4,   // 278: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	104, // 279: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
+	4,   // 280: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	112, // 281: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	118, // 282: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	4,   // 283: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	115, // 284: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	4,   // 285: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	4,   // 286: fleetwave.v1.Building.ReportHotfix:output_type -> fleetwave.v1.Done
+	214, // [214:287] is the sub-list for method output_type
+	141, // [141:214] is the sub-list for method input_type
+	141, // [141:141] is the sub-list for extension type_name
+	141, // [141:141] is the sub-list for extension extendee
+	0,   // [0:141] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -11701,6 +11765,7 @@ func file_control_proto_init() {
 	if File_control_proto != nil {
 		return
 	}
+	file_after_proto_init()
 	file_commitstate_proto_init()
 	file_access_proto_init()
 	file_shards_proto_init()

@@ -1966,6 +1966,8 @@ func (x *WanLimit) GetMbit() float64 {
 type Service struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// A commit reaches none of its hosts until it is live or ignored in these services, and in all before them.
+	After []string `protobuf:"bytes,10600,rep,name=after,proto3" json:"after,omitempty"`
 	// Absent for a service that is only ever shipped by hand.
 	Source *Source   `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
 	Run    *Run      `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
@@ -2018,6 +2020,13 @@ func (x *Service) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *Service) GetAfter() []string {
+	if x != nil {
+		return x.After
+	}
+	return nil
 }
 
 func (x *Service) GetSource() *Source {
@@ -6779,6 +6788,10 @@ type Commit struct {
 	Hold *Hold `protobuf:"bytes,521,opt,name=hold,proto3" json:"hold,omitempty"`
 	// An operator's order to keep it out of every release.
 	HoldOrder *HoldOrder `protobuf:"bytes,522,opt,name=hold_order,json=holdOrder,proto3" json:"hold_order,omitempty"`
+	// Set while it is neither live nor ignored in a service before this one.
+	Awaited *Awaited `protobuf:"bytes,10600,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	// When the services before this one last ceased to keep its tree from the hosts.
+	LetThrough *Stamp `protobuf:"bytes,10601,opt,name=let_through,json=letThrough,proto3" json:"let_through,omitempty"`
 	// The ids, or their beginnings, that the Depends-On trailers of its message give.
 	DependsOn []string `protobuf:"bytes,523,rep,name=depends_on,json=dependsOn,proto3" json:"depends_on,omitempty"`
 	// It changes a file under source.in_order.
@@ -7121,6 +7134,20 @@ func (x *Commit) GetHold() *Hold {
 func (x *Commit) GetHoldOrder() *HoldOrder {
 	if x != nil {
 		return x.HoldOrder
+	}
+	return nil
+}
+
+func (x *Commit) GetAwaited() *Awaited {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
+func (x *Commit) GetLetThrough() *Stamp {
+	if x != nil {
+		return x.LetThrough
 	}
 	return nil
 }
@@ -7776,10 +7803,12 @@ func (x *Hold) GetNeeds() []string {
 }
 
 type HoldOrder struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	By            string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`
-	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	At            *Stamp                 `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	By    string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`
+	// The commit is held only because the service that `by` names holds it, and comes before this one.
+	Inherited     bool   `protobuf:"varint,10600,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	At            *Stamp `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7819,6 +7848,13 @@ func (x *HoldOrder) GetBy() string {
 		return x.By
 	}
 	return ""
+}
+
+func (x *HoldOrder) GetInherited() bool {
+	if x != nil {
+		return x.Inherited
+	}
+	return false
 }
 
 func (x *HoldOrder) GetReason() string {
@@ -7943,7 +7979,7 @@ var File_fleet_proto protoreflect.FileDescriptor
 
 const file_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\vfleet.proto\x12\ffleetwave.v1\x1a\x11commitstate.proto\x1a\fshards.proto\"P\n" +
+	"\vfleet.proto\x12\ffleetwave.v1\x1a\vafter.proto\x1a\x11commitstate.proto\x1a\fshards.proto\"P\n" +
 	"\x06Signed\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x14\n" +
@@ -8037,9 +8073,10 @@ const file_fleet_proto_rawDesc = "" +
 	"\bWanLimit\x12\x19\n" +
 	"\bregion_a\x18\x01 \x01(\tR\aregionA\x12\x19\n" +
 	"\bregion_b\x18\x02 \x01(\tR\aregionB\x12\x12\n" +
-	"\x04mbit\x18\x03 \x01(\x01R\x04mbit\"\xf0\x02\n" +
+	"\x04mbit\x18\x03 \x01(\x01R\x04mbit\"\x87\x03\n" +
 	"\aService\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x15\n" +
+	"\x05after\x18\xe8R \x03(\tR\x05after\x12,\n" +
 	"\x06source\x18\x02 \x01(\v2\x14.fleetwave.v1.SourceR\x06source\x12#\n" +
 	"\x03run\x18\x03 \x01(\v2\x11.fleetwave.v1.RunR\x03run\x12,\n" +
 	"\x05hosts\x18\x04 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12,\n" +
@@ -8606,7 +8643,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\rcontrol_build\x18\f \x01(\tB\x02\x18\x01R\fcontrolBuild\x12'\n" +
 	"\rafter_control\x18\r \x01(\bB\x02\x18\x01R\fafterControl\x12&\n" +
 	"\x0econflicts_with\x18\x88\x04 \x03(\tR\rconflictsWith\x12\x19\n" +
-	"\aoverdue\x18\xd0A \x01(\bR\aoverdue\"\xf5\x10\n" +
+	"\aoverdue\x18\xd0A \x01(\bR\aoverdue\"\xde\x11\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -8651,7 +8688,10 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05trial\x18\x88\x04 \x01(\v2\x13.fleetwave.v1.TrialR\x05trial\x12'\n" +
 	"\x04hold\x18\x89\x04 \x01(\v2\x12.fleetwave.v1.HoldR\x04hold\x127\n" +
 	"\n" +
-	"hold_order\x18\x8a\x04 \x01(\v2\x17.fleetwave.v1.HoldOrderR\tholdOrder\x12\x1e\n" +
+	"hold_order\x18\x8a\x04 \x01(\v2\x17.fleetwave.v1.HoldOrderR\tholdOrder\x120\n" +
+	"\aawaited\x18\xe8R \x01(\v2\x15.fleetwave.v1.AwaitedR\aawaited\x125\n" +
+	"\vlet_through\x18\xe9R \x01(\v2\x13.fleetwave.v1.StampR\n" +
+	"letThrough\x12\x1e\n" +
 	"\n" +
 	"depends_on\x18\x8b\x04 \x03(\tR\tdependsOn\x12\x1a\n" +
 	"\bin_order\x18\x8c\x04 \x01(\bR\ainOrder\x12\x1b\n" +
@@ -8764,9 +8804,10 @@ const file_fleet_proto_rawDesc = "" +
 	"\x15GUARD_REVERTS_SHIPPED\x10\x04\x12\x0e\n" +
 	"\n" +
 	"GUARD_LIVE\x10\x05\x12\x10\n" +
-	"\fGUARD_NEEDED\x10\x06\"X\n" +
+	"\fGUARD_NEEDED\x10\x06\"w\n" +
 	"\tHoldOrder\x12\x0e\n" +
-	"\x02by\x18\x01 \x01(\tR\x02by\x12\x16\n" +
+	"\x02by\x18\x01 \x01(\tR\x02by\x12\x1d\n" +
+	"\tinherited\x18\xe8R \x01(\bR\tinherited\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12#\n" +
 	"\x02at\x18\x03 \x01(\v2\x13.fleetwave.v1.StampR\x02at*\xa2\x01\n" +
 	"\x04Role\x12\x14\n" +
@@ -8907,7 +8948,8 @@ var file_fleet_proto_goTypes = []any{
 	(*HostDrain)(nil),       // 92: fleetwave.v1.HostDrain
 	(*Advertise)(nil),       // 93: fleetwave.v1.Advertise
 	(*Deferral)(nil),        // 94: fleetwave.v1.Deferral
-	(*CommitState)(nil),     // 95: fleetwave.v1.CommitState
+	(*Awaited)(nil),         // 95: fleetwave.v1.Awaited
+	(*CommitState)(nil),     // 96: fleetwave.v1.CommitState
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,   // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
@@ -9039,37 +9081,39 @@ var file_fleet_proto_depIdxs = []int32{
 	73,  // 126: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
 	75,  // 127: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
 	76,  // 128: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
-	70,  // 129: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
-	19,  // 130: fleetwave.v1.Commit.probe_excused:type_name -> fleetwave.v1.Stamp
-	95,  // 131: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
-	19,  // 132: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
-	19,  // 133: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
-	19,  // 134: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
-	74,  // 135: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
-	74,  // 136: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
-	74,  // 137: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
-	91,  // 138: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
-	91,  // 139: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
-	19,  // 140: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
-	19,  // 141: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
-	19,  // 142: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
-	15,  // 143: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
-	16,  // 144: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
-	17,  // 145: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
-	19,  // 146: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
-	0,   // 147: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	38,  // 148: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	35,  // 149: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	38,  // 150: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	41,  // 151: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	43,  // 152: fleetwave.v1.Policy.MaxUnavailablePerEntry.value:type_name -> fleetwave.v1.Amount
-	72,  // 153: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
-	10,  // 154: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	155, // [155:155] is the sub-list for method output_type
-	155, // [155:155] is the sub-list for method input_type
-	155, // [155:155] is the sub-list for extension type_name
-	155, // [155:155] is the sub-list for extension extendee
-	0,   // [0:155] is the sub-list for field type_name
+	95,  // 129: fleetwave.v1.Commit.awaited:type_name -> fleetwave.v1.Awaited
+	19,  // 130: fleetwave.v1.Commit.let_through:type_name -> fleetwave.v1.Stamp
+	70,  // 131: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
+	19,  // 132: fleetwave.v1.Commit.probe_excused:type_name -> fleetwave.v1.Stamp
+	96,  // 133: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
+	19,  // 134: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
+	19,  // 135: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
+	19,  // 136: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
+	74,  // 137: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
+	74,  // 138: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
+	74,  // 139: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
+	91,  // 140: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
+	91,  // 141: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
+	19,  // 142: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
+	19,  // 143: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
+	19,  // 144: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
+	15,  // 145: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
+	16,  // 146: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
+	17,  // 147: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
+	19,  // 148: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
+	0,   // 149: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	38,  // 150: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	35,  // 151: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	38,  // 152: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	41,  // 153: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	43,  // 154: fleetwave.v1.Policy.MaxUnavailablePerEntry.value:type_name -> fleetwave.v1.Amount
+	72,  // 155: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
+	10,  // 156: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	157, // [157:157] is the sub-list for method output_type
+	157, // [157:157] is the sub-list for method input_type
+	157, // [157:157] is the sub-list for extension type_name
+	157, // [157:157] is the sub-list for extension extendee
+	0,   // [0:157] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -9077,6 +9121,7 @@ func file_fleet_proto_init() {
 	if File_fleet_proto != nil {
 		return
 	}
+	file_after_proto_init()
 	file_commitstate_proto_init()
 	file_shards_proto_init()
 	file_fleet_proto_msgTypes[14].OneofWrappers = []any{}

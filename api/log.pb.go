@@ -172,6 +172,8 @@ type Command struct {
 	//	*Command_HoldCommit
 	//	*Command_FreeCommit
 	//	*Command_AcceptTip
+	//	*Command_FollowRollback
+	//	*Command_EndLingering
 	//	*Command_Pin
 	//	*Command_Unpin
 	//	*Command_Hotfix
@@ -816,6 +818,24 @@ func (x *Command) GetAcceptTip() *CommitOrder {
 	return nil
 }
 
+func (x *Command) GetFollowRollback() *Done {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_FollowRollback); ok {
+			return x.FollowRollback
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetEndLingering() *Done {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_EndLingering); ok {
+			return x.EndLingering
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetPin() *PinRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Pin); ok {
@@ -1368,6 +1388,14 @@ type Command_AcceptTip struct {
 	AcceptTip *CommitOrder `protobuf:"bytes,8600,opt,name=accept_tip,json=acceptTip,proto3,oneof"`
 }
 
+type Command_FollowRollback struct {
+	FollowRollback *Done `protobuf:"bytes,10600,opt,name=follow_rollback,json=followRollback,proto3,oneof"`
+}
+
+type Command_EndLingering struct {
+	EndLingering *Done `protobuf:"bytes,10601,opt,name=end_lingering,json=endLingering,proto3,oneof"`
+}
+
 type Command_Pin struct {
 	Pin *PinRequest `protobuf:"bytes,9800,opt,name=pin,proto3,oneof"`
 }
@@ -1629,6 +1657,10 @@ func (*Command_HoldCommit) isCommand_Kind() {}
 func (*Command_FreeCommit) isCommand_Kind() {}
 
 func (*Command_AcceptTip) isCommand_Kind() {}
+
+func (*Command_FollowRollback) isCommand_Kind() {}
+
+func (*Command_EndLingering) isCommand_Kind() {}
 
 func (*Command_Pin) isCommand_Kind() {}
 
@@ -3592,6 +3624,11 @@ type ServiceRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The goal's field of that name.
 	StopFirstThrough uint64 `protobuf:"varint,640,opt,name=stop_first_through,json=stopFirstThrough,proto3" json:"stop_first_through,omitempty"`
+	// The services that name this one in `after`, in order.
+	Followers []string `protobuf:"bytes,10600,rep,name=followers,proto3" json:"followers,omitempty"`
+	// Set from an earlier service's rollback until this one has gone back too.
+	DueRollback *DueRollback `protobuf:"bytes,10601,opt,name=due_rollback,json=dueRollback,proto3" json:"due_rollback,omitempty"`
+	Lingering   *Lingering   `protobuf:"bytes,10602,opt,name=lingering,proto3" json:"lingering,omitempty"`
 	// The settings, and perhaps the build, that the file's start-first was not stated for.
 	Unshared *Release `protobuf:"bytes,8601,opt,name=unshared,proto3" json:"unshared,omitempty"`
 	Spec     *Service `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
@@ -3758,6 +3795,27 @@ func (x *ServiceRecord) GetStopFirstThrough() uint64 {
 		return x.StopFirstThrough
 	}
 	return 0
+}
+
+func (x *ServiceRecord) GetFollowers() []string {
+	if x != nil {
+		return x.Followers
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetDueRollback() *DueRollback {
+	if x != nil {
+		return x.DueRollback
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetLingering() *Lingering {
+	if x != nil {
+		return x.Lingering
+	}
+	return nil
 }
 
 func (x *ServiceRecord) GetUnshared() *Release {
@@ -6340,7 +6398,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\faccess.proto\x1a\fshards.proto\x1a\rcontrol.proto\x1a\vfleet.proto\x1a\rrestart.proto\"\xb9-\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\vafter.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\rcontrol.proto\x1a\vfleet.proto\x1a\rrestart.proto\"\xb5.\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -6422,7 +6480,9 @@ const file_log_proto_rawDesc = "" +
 	"\vfree_commit\x18\x89\x04 \x01(\v2\x19.fleetwave.v1.CommitOrderH\x00R\n" +
 	"freeCommit\x12;\n" +
 	"\n" +
-	"accept_tip\x18\x98C \x01(\v2\x19.fleetwave.v1.CommitOrderH\x00R\tacceptTip\x12-\n" +
+	"accept_tip\x18\x98C \x01(\v2\x19.fleetwave.v1.CommitOrderH\x00R\tacceptTip\x12>\n" +
+	"\x0ffollow_rollback\x18\xe8R \x01(\v2\x12.fleetwave.v1.DoneH\x00R\x0efollowRollback\x12:\n" +
+	"\rend_lingering\x18\xe9R \x01(\v2\x12.fleetwave.v1.DoneH\x00R\fendLingering\x12-\n" +
 	"\x03pin\x18\xc8L \x01(\v2\x18.fleetwave.v1.PinRequestH\x00R\x03pin\x123\n" +
 	"\x05unpin\x18\xc9L \x01(\v2\x1a.fleetwave.v1.UnpinRequestH\x00R\x05unpin\x126\n" +
 	"\x06hotfix\x18\xcaL \x01(\v2\x1b.fleetwave.v1.HotfixRequestH\x00R\x06hotfix\x12B\n" +
@@ -6673,9 +6733,12 @@ const file_log_proto_rawDesc = "" +
 	"\rhas_succeeded\x18* \x01(\bB\x02\x18\x01R\fhasSucceeded\x12 \n" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
 	"fromBackup\x12$\n" +
-	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xd1\x1a\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xe7\x1b\n" +
 	"\rServiceRecord\x12-\n" +
-	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x122\n" +
+	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12\x1d\n" +
+	"\tfollowers\x18\xe8R \x03(\tR\tfollowers\x12=\n" +
+	"\fdue_rollback\x18\xe9R \x01(\v2\x19.fleetwave.v1.DueRollbackR\vdueRollback\x126\n" +
+	"\tlingering\x18\xeaR \x01(\v2\x17.fleetwave.v1.LingeringR\tlingering\x122\n" +
 	"\bunshared\x18\x99C \x01(\v2\x15.fleetwave.v1.ReleaseR\bunshared\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
 	"\x04goal\x18\x02 \x01(\v2\x12.fleetwave.v1.GoalR\x04goal\x12#\n" +
@@ -7014,22 +7077,22 @@ var file_log_proto_goTypes = []any{
 	(*FinishCommitRequest)(nil),     // 73: fleetwave.v1.FinishCommitRequest
 	(*RebuildRequest)(nil),          // 74: fleetwave.v1.RebuildRequest
 	(*CommitOrder)(nil),             // 75: fleetwave.v1.CommitOrder
-	(*PinRequest)(nil),              // 76: fleetwave.v1.PinRequest
-	(*UnpinRequest)(nil),            // 77: fleetwave.v1.UnpinRequest
-	(*HotfixRequest)(nil),           // 78: fleetwave.v1.HotfixRequest
-	(*HotfixReport)(nil),            // 79: fleetwave.v1.HotfixReport
-	(*PublishRequest)(nil),          // 80: fleetwave.v1.PublishRequest
-	(*FinishRevertRequest)(nil),     // 81: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 82: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 83: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 84: fleetwave.v1.SteerRequest
-	(*RestartRequest)(nil),          // 85: fleetwave.v1.RestartRequest
-	(*BeginRestart)(nil),            // 86: fleetwave.v1.BeginRestart
-	(*LiftBarRequest)(nil),          // 87: fleetwave.v1.LiftBarRequest
-	(*ChangeTurns)(nil),             // 88: fleetwave.v1.ChangeTurns
-	(*HostNotes)(nil),               // 89: fleetwave.v1.HostNotes
-	(*ApproveRequest)(nil),          // 90: fleetwave.v1.ApproveRequest
-	(*Done)(nil),                    // 91: fleetwave.v1.Done
+	(*Done)(nil),                    // 76: fleetwave.v1.Done
+	(*PinRequest)(nil),              // 77: fleetwave.v1.PinRequest
+	(*UnpinRequest)(nil),            // 78: fleetwave.v1.UnpinRequest
+	(*HotfixRequest)(nil),           // 79: fleetwave.v1.HotfixRequest
+	(*HotfixReport)(nil),            // 80: fleetwave.v1.HotfixReport
+	(*PublishRequest)(nil),          // 81: fleetwave.v1.PublishRequest
+	(*FinishRevertRequest)(nil),     // 82: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 83: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 84: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 85: fleetwave.v1.SteerRequest
+	(*RestartRequest)(nil),          // 86: fleetwave.v1.RestartRequest
+	(*BeginRestart)(nil),            // 87: fleetwave.v1.BeginRestart
+	(*LiftBarRequest)(nil),          // 88: fleetwave.v1.LiftBarRequest
+	(*ChangeTurns)(nil),             // 89: fleetwave.v1.ChangeTurns
+	(*HostNotes)(nil),               // 90: fleetwave.v1.HostNotes
+	(*ApproveRequest)(nil),          // 91: fleetwave.v1.ApproveRequest
 	(Role)(0),                       // 92: fleetwave.v1.Role
 	(*Selector)(nil),                // 93: fleetwave.v1.Selector
 	(Cause)(0),                      // 94: fleetwave.v1.Cause
@@ -7037,20 +7100,22 @@ var file_log_proto_goTypes = []any{
 	(*SecretRef)(nil),               // 96: fleetwave.v1.SecretRef
 	(*AuditRecord)(nil),             // 97: fleetwave.v1.AuditRecord
 	(*Access)(nil),                  // 98: fleetwave.v1.Access
-	(*Release)(nil),                 // 99: fleetwave.v1.Release
-	(*Rollout)(nil),                 // 100: fleetwave.v1.Rollout
-	(*Policy)(nil),                  // 101: fleetwave.v1.Policy
-	(*Restart)(nil),                 // 102: fleetwave.v1.Restart
-	(*Commit)(nil),                  // 103: fleetwave.v1.Commit
-	(*CanaryRun)(nil),               // 104: fleetwave.v1.CanaryRun
-	(*Incident)(nil),                // 105: fleetwave.v1.Incident
-	(*Hotfix)(nil),                  // 106: fleetwave.v1.Hotfix
-	(*Proposal)(nil),                // 107: fleetwave.v1.Proposal
-	(*Source)(nil),                  // 108: fleetwave.v1.Source
-	(*PinStatus)(nil),               // 109: fleetwave.v1.PinStatus
-	(*ApplyServiceResponse)(nil),    // 110: fleetwave.v1.ApplyServiceResponse
-	(*OrderTarget)(nil),             // 111: fleetwave.v1.OrderTarget
-	(CanaryRun_Result)(0),           // 112: fleetwave.v1.CanaryRun.Result
+	(*DueRollback)(nil),             // 99: fleetwave.v1.DueRollback
+	(*Lingering)(nil),               // 100: fleetwave.v1.Lingering
+	(*Release)(nil),                 // 101: fleetwave.v1.Release
+	(*Rollout)(nil),                 // 102: fleetwave.v1.Rollout
+	(*Policy)(nil),                  // 103: fleetwave.v1.Policy
+	(*Restart)(nil),                 // 104: fleetwave.v1.Restart
+	(*Commit)(nil),                  // 105: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 106: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 107: fleetwave.v1.Incident
+	(*Hotfix)(nil),                  // 108: fleetwave.v1.Hotfix
+	(*Proposal)(nil),                // 109: fleetwave.v1.Proposal
+	(*Source)(nil),                  // 110: fleetwave.v1.Source
+	(*PinStatus)(nil),               // 111: fleetwave.v1.PinStatus
+	(*ApplyServiceResponse)(nil),    // 112: fleetwave.v1.ApplyServiceResponse
+	(*OrderTarget)(nil),             // 113: fleetwave.v1.OrderTarget
+	(CanaryRun_Result)(0),           // 114: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
 	54,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
@@ -7092,142 +7157,146 @@ var file_log_proto_depIdxs = []int32{
 	75,  // 36: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
 	75,  // 37: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
 	75,  // 38: fleetwave.v1.Command.accept_tip:type_name -> fleetwave.v1.CommitOrder
-	76,  // 39: fleetwave.v1.Command.pin:type_name -> fleetwave.v1.PinRequest
-	77,  // 40: fleetwave.v1.Command.unpin:type_name -> fleetwave.v1.UnpinRequest
-	78,  // 41: fleetwave.v1.Command.hotfix:type_name -> fleetwave.v1.HotfixRequest
-	79,  // 42: fleetwave.v1.Command.report_hotfix:type_name -> fleetwave.v1.HotfixReport
-	41,  // 43: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
-	80,  // 44: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
-	14,  // 45: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
-	81,  // 46: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
-	28,  // 47: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
-	82,  // 48: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
-	10,  // 49: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
-	11,  // 50: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
-	12,  // 51: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	16,  // 52: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
-	14,  // 53: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	83,  // 54: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	84,  // 55: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	85,  // 56: fleetwave.v1.Command.restart:type_name -> fleetwave.v1.RestartRequest
-	86,  // 57: fleetwave.v1.Command.begin_restart:type_name -> fleetwave.v1.BeginRestart
-	87,  // 58: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	17,  // 59: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
-	18,  // 60: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
-	19,  // 61: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	88,  // 62: fleetwave.v1.Command.change_turns:type_name -> fleetwave.v1.ChangeTurns
-	89,  // 63: fleetwave.v1.Command.note_hosts:type_name -> fleetwave.v1.HostNotes
-	15,  // 64: fleetwave.v1.Command.review_exclusions:type_name -> fleetwave.v1.ReviewExclusions
-	34,  // 65: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
-	56,  // 66: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	90,  // 67: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	31,  // 68: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	91,  // 69: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	91,  // 70: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
-	43,  // 71: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
-	13,  // 72: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
-	56,  // 73: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	58,  // 74: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	4,   // 75: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	56,  // 76: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	92,  // 77: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	54,  // 78: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	93,  // 79: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	47,  // 80: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
-	54,  // 81: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	44,  // 82: fleetwave.v1.OpenWave.baseline:type_name -> fleetwave.v1.Baseline
-	48,  // 83: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	94,  // 84: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	49,  // 85: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	50,  // 86: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	18,  // 87: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	51,  // 88: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	54,  // 89: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	54,  // 90: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	95,  // 91: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	96,  // 92: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,   // 93: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	54,  // 94: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	56,  // 95: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 96: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	58,  // 97: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	24,  // 98: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	38,  // 99: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	97,  // 100: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	97,  // 101: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	68,  // 102: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	98,  // 103: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	7,   // 104: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
-	39,  // 105: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	99,  // 106: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
-	65,  // 107: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	57,  // 108: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	43,  // 109: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
-	44,  // 110: fleetwave.v1.ServiceRecord.baselines:type_name -> fleetwave.v1.Baseline
-	46,  // 111: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
-	100, // 112: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	101, // 113: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	102, // 114: fleetwave.v1.ServiceRecord.restart:type_name -> fleetwave.v1.Restart
-	71,  // 115: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	37,  // 116: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	103, // 117: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	9,   // 118: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	42,  // 119: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
-	25,  // 120: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
-	26,  // 121: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
-	52,  // 122: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	35,  // 123: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	35,  // 124: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
-	22,  // 125: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	34,  // 126: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	21,  // 127: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	104, // 128: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	20,  // 129: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	105, // 130: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	33,  // 131: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	29,  // 132: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	27,  // 133: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	27,  // 134: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
-	40,  // 135: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	95,  // 136: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
-	36,  // 137: fleetwave.v1.ServiceRecord.pins:type_name -> fleetwave.v1.Pin
-	99,  // 138: fleetwave.v1.ServiceRecord.deferred_releases:type_name -> fleetwave.v1.Release
-	106, // 139: fleetwave.v1.ServiceRecord.hotfixes:type_name -> fleetwave.v1.Hotfix
-	65,  // 140: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
-	99,  // 141: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	107, // 142: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	68,  // 143: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
-	108, // 144: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
-	53,  // 145: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	107, // 146: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	99,  // 147: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	30,  // 148: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	99,  // 149: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	99,  // 150: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	54,  // 151: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	104, // 152: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	105, // 153: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	103, // 154: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
-	103, // 155: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
-	109, // 156: fleetwave.v1.Notice.pin:type_name -> fleetwave.v1.PinStatus
-	99,  // 157: fleetwave.v1.Pin.release:type_name -> fleetwave.v1.Release
-	54,  // 158: fleetwave.v1.Pin.since:type_name -> fleetwave.v1.Stamp
-	94,  // 159: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	54,  // 160: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	110, // 161: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
-	56,  // 162: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
-	111, // 163: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
-	103, // 164: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	54,  // 165: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
-	45,  // 166: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
-	112, // 167: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	104, // 168: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	99,  // 169: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	170, // [170:170] is the sub-list for method output_type
-	170, // [170:170] is the sub-list for method input_type
-	170, // [170:170] is the sub-list for extension type_name
-	170, // [170:170] is the sub-list for extension extendee
-	0,   // [0:170] is the sub-list for field type_name
+	76,  // 39: fleetwave.v1.Command.follow_rollback:type_name -> fleetwave.v1.Done
+	76,  // 40: fleetwave.v1.Command.end_lingering:type_name -> fleetwave.v1.Done
+	77,  // 41: fleetwave.v1.Command.pin:type_name -> fleetwave.v1.PinRequest
+	78,  // 42: fleetwave.v1.Command.unpin:type_name -> fleetwave.v1.UnpinRequest
+	79,  // 43: fleetwave.v1.Command.hotfix:type_name -> fleetwave.v1.HotfixRequest
+	80,  // 44: fleetwave.v1.Command.report_hotfix:type_name -> fleetwave.v1.HotfixReport
+	41,  // 45: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
+	81,  // 46: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
+	14,  // 47: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
+	82,  // 48: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	28,  // 49: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
+	83,  // 50: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	10,  // 51: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
+	11,  // 52: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
+	12,  // 53: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
+	16,  // 54: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
+	14,  // 55: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	84,  // 56: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	85,  // 57: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	86,  // 58: fleetwave.v1.Command.restart:type_name -> fleetwave.v1.RestartRequest
+	87,  // 59: fleetwave.v1.Command.begin_restart:type_name -> fleetwave.v1.BeginRestart
+	88,  // 60: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	17,  // 61: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
+	18,  // 62: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
+	19,  // 63: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
+	89,  // 64: fleetwave.v1.Command.change_turns:type_name -> fleetwave.v1.ChangeTurns
+	90,  // 65: fleetwave.v1.Command.note_hosts:type_name -> fleetwave.v1.HostNotes
+	15,  // 66: fleetwave.v1.Command.review_exclusions:type_name -> fleetwave.v1.ReviewExclusions
+	34,  // 67: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
+	56,  // 68: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	91,  // 69: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	31,  // 70: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	76,  // 71: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	76,  // 72: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
+	43,  // 73: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
+	13,  // 74: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
+	56,  // 75: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	58,  // 76: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,   // 77: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	56,  // 78: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	92,  // 79: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	54,  // 80: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	93,  // 81: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	47,  // 82: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	54,  // 83: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	44,  // 84: fleetwave.v1.OpenWave.baseline:type_name -> fleetwave.v1.Baseline
+	48,  // 85: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	94,  // 86: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	49,  // 87: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	50,  // 88: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	18,  // 89: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	51,  // 90: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	54,  // 91: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	54,  // 92: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	95,  // 93: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	96,  // 94: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 95: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	54,  // 96: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	56,  // 97: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 98: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	58,  // 99: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	24,  // 100: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	38,  // 101: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	97,  // 102: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	97,  // 103: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	68,  // 104: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	98,  // 105: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	7,   // 106: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
+	39,  // 107: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	99,  // 108: fleetwave.v1.ServiceRecord.due_rollback:type_name -> fleetwave.v1.DueRollback
+	100, // 109: fleetwave.v1.ServiceRecord.lingering:type_name -> fleetwave.v1.Lingering
+	101, // 110: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
+	65,  // 111: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	57,  // 112: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	43,  // 113: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
+	44,  // 114: fleetwave.v1.ServiceRecord.baselines:type_name -> fleetwave.v1.Baseline
+	46,  // 115: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
+	102, // 116: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	103, // 117: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	104, // 118: fleetwave.v1.ServiceRecord.restart:type_name -> fleetwave.v1.Restart
+	71,  // 119: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	37,  // 120: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	105, // 121: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	9,   // 122: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	42,  // 123: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
+	25,  // 124: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
+	26,  // 125: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
+	52,  // 126: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	35,  // 127: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	35,  // 128: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
+	22,  // 129: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	34,  // 130: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	21,  // 131: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	106, // 132: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	20,  // 133: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	107, // 134: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	33,  // 135: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	29,  // 136: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	27,  // 137: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	27,  // 138: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
+	40,  // 139: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	95,  // 140: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
+	36,  // 141: fleetwave.v1.ServiceRecord.pins:type_name -> fleetwave.v1.Pin
+	101, // 142: fleetwave.v1.ServiceRecord.deferred_releases:type_name -> fleetwave.v1.Release
+	108, // 143: fleetwave.v1.ServiceRecord.hotfixes:type_name -> fleetwave.v1.Hotfix
+	65,  // 144: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
+	101, // 145: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	109, // 146: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	68,  // 147: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
+	110, // 148: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
+	53,  // 149: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	109, // 150: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	101, // 151: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	30,  // 152: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	101, // 153: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	101, // 154: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	54,  // 155: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	106, // 156: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	107, // 157: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	105, // 158: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
+	105, // 159: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
+	111, // 160: fleetwave.v1.Notice.pin:type_name -> fleetwave.v1.PinStatus
+	101, // 161: fleetwave.v1.Pin.release:type_name -> fleetwave.v1.Release
+	54,  // 162: fleetwave.v1.Pin.since:type_name -> fleetwave.v1.Stamp
+	94,  // 163: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	54,  // 164: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	112, // 165: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
+	56,  // 166: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
+	113, // 167: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
+	105, // 168: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	54,  // 169: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
+	45,  // 170: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
+	114, // 171: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	106, // 172: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	101, // 173: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	174, // [174:174] is the sub-list for method output_type
+	174, // [174:174] is the sub-list for method input_type
+	174, // [174:174] is the sub-list for extension type_name
+	174, // [174:174] is the sub-list for extension extendee
+	0,   // [0:174] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -7235,6 +7304,7 @@ func file_log_proto_init() {
 	if File_log_proto != nil {
 		return
 	}
+	file_after_proto_init()
 	file_access_proto_init()
 	file_shards_proto_init()
 	file_control_proto_init()
@@ -7281,6 +7351,8 @@ func file_log_proto_init() {
 		(*Command_HoldCommit)(nil),
 		(*Command_FreeCommit)(nil),
 		(*Command_AcceptTip)(nil),
+		(*Command_FollowRollback)(nil),
+		(*Command_EndLingering)(nil),
 		(*Command_Pin)(nil),
 		(*Command_Unpin)(nil),
 		(*Command_Hotfix)(nil),

@@ -78,6 +78,8 @@ const (
 	ControlListRolloutsProcedure = "/fleetwave.v1.Control/ListRollouts"
 	// ControlFindTargetProcedure is the fully-qualified name of the Control's FindTarget RPC.
 	ControlFindTargetProcedure = "/fleetwave.v1.Control/FindTarget"
+	// ControlPreviewRollbackProcedure is the fully-qualified name of the Control's PreviewRollback RPC.
+	ControlPreviewRollbackProcedure = "/fleetwave.v1.Control/PreviewRollback"
 	// ControlRollbackProcedure is the fully-qualified name of the Control's Rollback RPC.
 	ControlRollbackProcedure = "/fleetwave.v1.Control/Rollback"
 	// ControlLiftBarProcedure is the fully-qualified name of the Control's LiftBar RPC.
@@ -220,6 +222,8 @@ type ControlClient interface {
 	// Rollback, LiftBar, Steer, Approve and Thaw must name their target, so that a repeat cannot hit anything else. This looks up the
 	// present target of such an order, and changes nothing. Call it once, and send every try of the order with what it answers.
 	FindTarget(context.Context, *api.FindTargetRequest) (*api.FindTargetResponse, error)
+	// Says all that a rollback would change, in its own service and in those that come after it, and changes nothing.
+	PreviewRollback(context.Context, *api.RollbackRequest) (*api.RollbackPreview, error)
 	// Ends a running rollout, or withdraws a success. Its build is barred if it brought one. If the
 	// running rollout only repeats the last success, it does both, and answers with the success.
 	Rollback(context.Context, *api.RollbackRequest) (*api.Rollout, error)
@@ -402,6 +406,12 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			httpClient,
 			baseURL+ControlFindTargetProcedure,
 			connect.WithSchema(controlMethods.ByName("FindTarget")),
+			connect.WithClientOptions(opts...),
+		),
+		previewRollback: connect.NewClient[api.RollbackRequest, api.RollbackPreview](
+			httpClient,
+			baseURL+ControlPreviewRollbackProcedure,
+			connect.WithSchema(controlMethods.ByName("PreviewRollback")),
 			connect.WithClientOptions(opts...),
 		),
 		rollback: connect.NewClient[api.RollbackRequest, api.Rollout](
@@ -659,6 +669,7 @@ type controlClient struct {
 	getRollout       *connect.Client[api.GetRolloutRequest, api.Rollout]
 	listRollouts     *connect.Client[api.ListRolloutsRequest, api.ListRolloutsResponse]
 	findTarget       *connect.Client[api.FindTargetRequest, api.FindTargetResponse]
+	previewRollback  *connect.Client[api.RollbackRequest, api.RollbackPreview]
 	rollback         *connect.Client[api.RollbackRequest, api.Rollout]
 	liftBar          *connect.Client[api.LiftBarRequest, api.Done]
 	steer            *connect.Client[api.SteerRequest, api.Rollout]
@@ -838,6 +849,15 @@ func (c *controlClient) ListRollouts(ctx context.Context, req *api.ListRolloutsR
 // FindTarget calls fleetwave.v1.Control.FindTarget.
 func (c *controlClient) FindTarget(ctx context.Context, req *api.FindTargetRequest) (*api.FindTargetResponse, error) {
 	response, err := c.findTarget.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PreviewRollback calls fleetwave.v1.Control.PreviewRollback.
+func (c *controlClient) PreviewRollback(ctx context.Context, req *api.RollbackRequest) (*api.RollbackPreview, error) {
+	response, err := c.previewRollback.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1213,6 +1233,8 @@ type ControlHandler interface {
 	// Rollback, LiftBar, Steer, Approve and Thaw must name their target, so that a repeat cannot hit anything else. This looks up the
 	// present target of such an order, and changes nothing. Call it once, and send every try of the order with what it answers.
 	FindTarget(context.Context, *api.FindTargetRequest) (*api.FindTargetResponse, error)
+	// Says all that a rollback would change, in its own service and in those that come after it, and changes nothing.
+	PreviewRollback(context.Context, *api.RollbackRequest) (*api.RollbackPreview, error)
 	// Ends a running rollout, or withdraws a success. Its build is barred if it brought one. If the
 	// running rollout only repeats the last success, it does both, and answers with the success.
 	Rollback(context.Context, *api.RollbackRequest) (*api.Rollout, error)
@@ -1391,6 +1413,12 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		ControlFindTargetProcedure,
 		svc.FindTarget,
 		connect.WithSchema(controlMethods.ByName("FindTarget")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlPreviewRollbackHandler := connect.NewUnaryHandlerSimple(
+		ControlPreviewRollbackProcedure,
+		svc.PreviewRollback,
+		connect.WithSchema(controlMethods.ByName("PreviewRollback")),
 		connect.WithHandlerOptions(opts...),
 	)
 	controlRollbackHandler := connect.NewUnaryHandlerSimple(
@@ -1661,6 +1689,8 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlListRolloutsHandler.ServeHTTP(w, r)
 		case ControlFindTargetProcedure:
 			controlFindTargetHandler.ServeHTTP(w, r)
+		case ControlPreviewRollbackProcedure:
+			controlPreviewRollbackHandler.ServeHTTP(w, r)
 		case ControlRollbackProcedure:
 			controlRollbackHandler.ServeHTTP(w, r)
 		case ControlLiftBarProcedure:
@@ -1810,6 +1840,10 @@ func (UnimplementedControlHandler) ListRollouts(context.Context, *api.ListRollou
 
 func (UnimplementedControlHandler) FindTarget(context.Context, *api.FindTargetRequest) (*api.FindTargetResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.FindTarget is not implemented"))
+}
+
+func (UnimplementedControlHandler) PreviewRollback(context.Context, *api.RollbackRequest) (*api.RollbackPreview, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.PreviewRollback is not implemented"))
 }
 
 func (UnimplementedControlHandler) Rollback(context.Context, *api.RollbackRequest) (*api.Rollout, error) {

@@ -137,7 +137,7 @@ func (br *Branch) WithdrawnIn(release *api.Release) *api.Awaited {
 
 // LastFromBranch returns a release or, if that was made by hand, the one that it replaced, whose commits it is taken to have. That may be nil.
 func (br *Branch) LastFromBranch(r *api.Release) *api.Release {
-	for r != nil && r.Commit == "" && br.ContentsOf(r).tip == nil {
+	for r != nil && r.Commit == "" && br.ContentsOf(r).tip == nil && br.HotfixIn(r) == nil {
 		previous := br.hosts.Rollout(r.Rollout).GetPrevious()
 		if previous.GetSequence() >= r.Sequence {
 			return nil

@@ -184,7 +184,9 @@ func (s *State) checkNotBehindLater(svc *Service, release *api.Release) error {
 			continue // The branch itself has given it up.
 		}
 		for _, later := range s.LaterThan(svc) {
-			has := func(r *api.Release) bool { return later.ContentsOf(later.LastFromBranch(r)).Has(later.CommitByID(c.Id)) }
+			has := func(r *api.Release) bool {
+				return later.ContentsOf(later.LastFromBranch(r)).Has(later.CommitByID(c.Id))
+			}
 			if has(later.Stable()) || has(later.Running().GetRelease()) {
 				return rejection.Conflictf("that build lacks commit %s, which %s has, and that comes after %s: "+
 					"take both back with `fleetwave rollback %[3]s --to %s`", fleet.Short(c.Id), later.Name(), svc.Name(), fleet.Short(release.Commit))
