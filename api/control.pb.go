@@ -208,7 +208,7 @@ func (x ChangeNodeRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodeRequest_Action.Descriptor instead.
 func (ChangeNodeRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{59, 0}
+	return file_control_proto_rawDescGZIP(), []int{61, 0}
 }
 
 type ChangeControllerRequest_Action int32
@@ -264,7 +264,7 @@ func (x ChangeControllerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeControllerRequest_Action.Descriptor instead.
 func (ChangeControllerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{71, 0}
+	return file_control_proto_rawDescGZIP(), []int{73, 0}
 }
 
 type Done struct {
@@ -1344,8 +1344,11 @@ type GetServiceResponse struct {
 	Hotfixes []*Hotfix `protobuf:"bytes,9800,rep,name=hotfixes,proto3" json:"hotfixes,omitempty"`
 	// Set while builders are to build a hotfix or, if it has a build, to look for its change on the branch.
 	HotfixForBuilders *Hotfix `protobuf:"bytes,9801,opt,name=hotfix_for_builders,json=hotfixForBuilders,proto3" json:"hotfix_for_builders,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Oldest first. Only GetService lists them.
+	Tryouts        []*Tryout `protobuf:"bytes,10300,rep,name=tryouts,proto3" json:"tryouts,omitempty"`
+	TryoutsToBuild []*Tryout `protobuf:"bytes,10301,rep,name=tryouts_to_build,json=tryoutsToBuild,proto3" json:"tryouts_to_build,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetServiceResponse) Reset() {
@@ -1556,6 +1559,20 @@ func (x *GetServiceResponse) GetHotfixes() []*Hotfix {
 func (x *GetServiceResponse) GetHotfixForBuilders() *Hotfix {
 	if x != nil {
 		return x.HotfixForBuilders
+	}
+	return nil
+}
+
+func (x *GetServiceResponse) GetTryouts() []*Tryout {
+	if x != nil {
+		return x.Tryouts
+	}
+	return nil
+}
+
+func (x *GetServiceResponse) GetTryoutsToBuild() []*Tryout {
+	if x != nil {
+		return x.TryoutsToBuild
 	}
 	return nil
 }
@@ -2576,8 +2593,10 @@ func (x *GetRolloutRequest) GetWaitMs() int64 {
 type ListRolloutsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for all.
-	Service       string `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	Service string `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Limit   uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Lists the rollouts of tryouts too.
+	WithTryouts   bool `protobuf:"varint,10300,opt,name=with_tryouts,json=withTryouts,proto3" json:"with_tryouts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2624,6 +2643,13 @@ func (x *ListRolloutsRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListRolloutsRequest) GetWithTryouts() bool {
+	if x != nil {
+		return x.WithTryouts
+	}
+	return false
 }
 
 type ListRolloutsResponse struct {
@@ -3471,7 +3497,9 @@ type GetCommitResponse struct {
 	// If the release lacks earlier commits: the commit that was really built, as in Release.
 	BuiltFrom string `protobuf:"bytes,8702,opt,name=built_from,json=builtFrom,proto3" json:"built_from,omitempty"`
 	// Set while the commit is on its way, and its service has too few builders or canaries.
-	Shortage      *Shortage `protobuf:"bytes,9200,opt,name=shortage,proto3" json:"shortage,omitempty"`
+	Shortage *Shortage `protobuf:"bytes,9200,opt,name=shortage,proto3" json:"shortage,omitempty"`
+	// Set if the commit is not on the branch, and has been tried. The stage is then `tried`.
+	Tryout        *Tryout `protobuf:"bytes,10300,opt,name=tryout,proto3" json:"tryout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3698,6 +3726,13 @@ func (x *GetCommitResponse) GetBuiltFrom() string {
 func (x *GetCommitResponse) GetShortage() *Shortage {
 	if x != nil {
 		return x.Shortage
+	}
+	return nil
+}
+
+func (x *GetCommitResponse) GetTryout() *Tryout {
+	if x != nil {
+		return x.Tryout
 	}
 	return nil
 }
@@ -3995,6 +4030,165 @@ func (x *PinRequest) GetReason() string {
 	return ""
 }
 
+type TryRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Service string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	// A branch, a tag, or the full name of another ref, such as refs/pull/88/head. It replaces an earlier tryout of the same ref.
+	Ref    string `protobuf:"bytes,3,opt,name=ref,proto3" json:"ref,omitempty"`
+	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// If set, the tryout is stopped unless the id of the ref's commit begins with this.
+	Commit string `protobuf:"bytes,5,opt,name=commit,proto3" json:"commit,omitempty"`
+	// How many hosts it gets. Zero means two, or one in a service that cannot spare two.
+	Count uint32 `protobuf:"varint,6,opt,name=count,proto3" json:"count,omitempty"`
+	// If set, the hosts are chosen among these.
+	Among *Selector `protobuf:"bytes,7,opt,name=among,proto3" json:"among,omitempty"`
+	// How long they must stay healthy. Zero means ten minutes.
+	DurationMs int64 `protobuf:"varint,8,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	// Instead: end the tryout of the ref or, without a ref, every one.
+	End           bool `protobuf:"varint,9,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TryRequest) Reset() {
+	*x = TryRequest{}
+	mi := &file_control_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TryRequest) ProtoMessage() {}
+
+func (x *TryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TryRequest.ProtoReflect.Descriptor instead.
+func (*TryRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *TryRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *TryRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *TryRequest) GetRef() string {
+	if x != nil {
+		return x.Ref
+	}
+	return ""
+}
+
+func (x *TryRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *TryRequest) GetCommit() string {
+	if x != nil {
+		return x.Commit
+	}
+	return ""
+}
+
+func (x *TryRequest) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *TryRequest) GetAmong() *Selector {
+	if x != nil {
+		return x.Among
+	}
+	return nil
+}
+
+func (x *TryRequest) GetDurationMs() int64 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+func (x *TryRequest) GetEnd() bool {
+	if x != nil {
+		return x.End
+	}
+	return false
+}
+
+type TryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The id of the tryout that was ordered, or of the last that was ended.
+	Tryout        string `protobuf:"bytes,1,opt,name=tryout,proto3" json:"tryout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TryResponse) Reset() {
+	*x = TryResponse{}
+	mi := &file_control_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TryResponse) ProtoMessage() {}
+
+func (x *TryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TryResponse.ProtoReflect.Descriptor instead.
+func (*TryResponse) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *TryResponse) GetTryout() string {
+	if x != nil {
+		return x.Tryout
+	}
+	return ""
+}
+
 type UnpinRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -4012,7 +4206,7 @@ type UnpinRequest struct {
 
 func (x *UnpinRequest) Reset() {
 	*x = UnpinRequest{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4024,7 +4218,7 @@ func (x *UnpinRequest) String() string {
 func (*UnpinRequest) ProtoMessage() {}
 
 func (x *UnpinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4037,7 +4231,7 @@ func (x *UnpinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinRequest.ProtoReflect.Descriptor instead.
 func (*UnpinRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *UnpinRequest) GetKey() string {
@@ -4101,7 +4295,7 @@ type HotfixRequest struct {
 
 func (x *HotfixRequest) Reset() {
 	*x = HotfixRequest{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4113,7 +4307,7 @@ func (x *HotfixRequest) String() string {
 func (*HotfixRequest) ProtoMessage() {}
 
 func (x *HotfixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4126,7 +4320,7 @@ func (x *HotfixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotfixRequest.ProtoReflect.Descriptor instead.
 func (*HotfixRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *HotfixRequest) GetKey() string {
@@ -4192,7 +4386,7 @@ type HotfixStatus struct {
 
 func (x *HotfixStatus) Reset() {
 	*x = HotfixStatus{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4204,7 +4398,7 @@ func (x *HotfixStatus) String() string {
 func (*HotfixStatus) ProtoMessage() {}
 
 func (x *HotfixStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4217,7 +4411,7 @@ func (x *HotfixStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotfixStatus.ProtoReflect.Descriptor instead.
 func (*HotfixStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *HotfixStatus) GetId() string {
@@ -4287,7 +4481,7 @@ type Hotfix struct {
 
 func (x *Hotfix) Reset() {
 	*x = Hotfix{}
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4299,7 +4493,7 @@ func (x *Hotfix) String() string {
 func (*Hotfix) ProtoMessage() {}
 
 func (x *Hotfix) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4312,7 +4506,7 @@ func (x *Hotfix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hotfix.ProtoReflect.Descriptor instead.
 func (*Hotfix) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47}
+	return file_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Hotfix) GetId() string {
@@ -4477,7 +4671,7 @@ type HotfixReport struct {
 
 func (x *HotfixReport) Reset() {
 	*x = HotfixReport{}
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4489,7 +4683,7 @@ func (x *HotfixReport) String() string {
 func (*HotfixReport) ProtoMessage() {}
 
 func (x *HotfixReport) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4502,7 +4696,7 @@ func (x *HotfixReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotfixReport.ProtoReflect.Descriptor instead.
 func (*HotfixReport) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{48}
+	return file_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *HotfixReport) GetService() string {
@@ -4586,7 +4780,7 @@ type RebuildRequest struct {
 
 func (x *RebuildRequest) Reset() {
 	*x = RebuildRequest{}
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4598,7 +4792,7 @@ func (x *RebuildRequest) String() string {
 func (*RebuildRequest) ProtoMessage() {}
 
 func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4611,7 +4805,7 @@ func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildRequest.ProtoReflect.Descriptor instead.
 func (*RebuildRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{49}
+	return file_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RebuildRequest) GetKey() string {
@@ -4651,7 +4845,7 @@ type ListCommitsRequest struct {
 
 func (x *ListCommitsRequest) Reset() {
 	*x = ListCommitsRequest{}
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4663,7 +4857,7 @@ func (x *ListCommitsRequest) String() string {
 func (*ListCommitsRequest) ProtoMessage() {}
 
 func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4676,7 +4870,7 @@ func (x *ListCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ListCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{50}
+	return file_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListCommitsRequest) GetService() string {
@@ -4735,7 +4929,7 @@ type CommitTimes struct {
 
 func (x *CommitTimes) Reset() {
 	*x = CommitTimes{}
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4747,7 +4941,7 @@ func (x *CommitTimes) String() string {
 func (*CommitTimes) ProtoMessage() {}
 
 func (x *CommitTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[51]
+	mi := &file_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4760,7 +4954,7 @@ func (x *CommitTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTimes.ProtoReflect.Descriptor instead.
 func (*CommitTimes) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{51}
+	return file_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CommitTimes) GetQueueMs() int64 {
@@ -4810,7 +5004,7 @@ type ListCommitsResponse struct {
 
 func (x *ListCommitsResponse) Reset() {
 	*x = ListCommitsResponse{}
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4822,7 +5016,7 @@ func (x *ListCommitsResponse) String() string {
 func (*ListCommitsResponse) ProtoMessage() {}
 
 func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[52]
+	mi := &file_control_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4835,7 +5029,7 @@ func (x *ListCommitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCommitsResponse.ProtoReflect.Descriptor instead.
 func (*ListCommitsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{52}
+	return file_control_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListCommitsResponse) GetCommits() []*Commit {
@@ -4863,7 +5057,7 @@ type ListCanaryRunsRequest struct {
 
 func (x *ListCanaryRunsRequest) Reset() {
 	*x = ListCanaryRunsRequest{}
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4875,7 +5069,7 @@ func (x *ListCanaryRunsRequest) String() string {
 func (*ListCanaryRunsRequest) ProtoMessage() {}
 
 func (x *ListCanaryRunsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[53]
+	mi := &file_control_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4888,7 +5082,7 @@ func (x *ListCanaryRunsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCanaryRunsRequest.ProtoReflect.Descriptor instead.
 func (*ListCanaryRunsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{53}
+	return file_control_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListCanaryRunsRequest) GetService() string {
@@ -4915,7 +5109,7 @@ type ListCanaryRunsResponse struct {
 
 func (x *ListCanaryRunsResponse) Reset() {
 	*x = ListCanaryRunsResponse{}
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4927,7 +5121,7 @@ func (x *ListCanaryRunsResponse) String() string {
 func (*ListCanaryRunsResponse) ProtoMessage() {}
 
 func (x *ListCanaryRunsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[54]
+	mi := &file_control_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4940,7 +5134,7 @@ func (x *ListCanaryRunsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCanaryRunsResponse.ProtoReflect.Descriptor instead.
 func (*ListCanaryRunsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{54}
+	return file_control_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListCanaryRunsResponse) GetRuns() []*CanaryRun {
@@ -4970,7 +5164,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4982,7 +5176,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[55]
+	mi := &file_control_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4995,7 +5189,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{55}
+	return file_control_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListHostsRequest) GetSelector() *Selector {
@@ -5065,7 +5259,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5077,7 +5271,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[56]
+	mi := &file_control_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5090,7 +5284,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{56}
+	return file_control_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListHostsResponse) GetHosts() []*HostStatus {
@@ -5122,7 +5316,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5134,7 +5328,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[57]
+	mi := &file_control_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5147,7 +5341,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{57}
+	return file_control_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *HostStatus) GetNode() *Node {
@@ -5220,7 +5414,7 @@ type HostService struct {
 
 func (x *HostService) Reset() {
 	*x = HostService{}
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5232,7 +5426,7 @@ func (x *HostService) String() string {
 func (*HostService) ProtoMessage() {}
 
 func (x *HostService) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[58]
+	mi := &file_control_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5245,7 +5439,7 @@ func (x *HostService) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostService.ProtoReflect.Descriptor instead.
 func (*HostService) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{58}
+	return file_control_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *HostService) GetService() string {
@@ -5364,7 +5558,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5376,7 +5570,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[59]
+	mi := &file_control_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5389,7 +5583,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{59}
+	return file_control_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ChangeNodeRequest) GetKey() string {
@@ -5478,7 +5672,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5490,7 +5684,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[60]
+	mi := &file_control_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5503,7 +5697,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{60}
+	return file_control_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *RevokeTokensRequest) GetKey() string {
@@ -5537,7 +5731,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5549,7 +5743,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[61]
+	mi := &file_control_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5562,7 +5756,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{61}
+	return file_control_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *CreateTokenRequest) GetKey() string {
@@ -5638,7 +5832,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5650,7 +5844,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[62]
+	mi := &file_control_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5663,7 +5857,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{62}
+	return file_control_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *CreateTokenResponse) GetToken() string {
@@ -5689,7 +5883,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5701,7 +5895,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[63]
+	mi := &file_control_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5714,7 +5908,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{63}
+	return file_control_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *FinishUpgradeRequest) GetKey() string {
@@ -5734,7 +5928,7 @@ type SetLimitsRequest struct {
 
 func (x *SetLimitsRequest) Reset() {
 	*x = SetLimitsRequest{}
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5746,7 +5940,7 @@ func (x *SetLimitsRequest) String() string {
 func (*SetLimitsRequest) ProtoMessage() {}
 
 func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[64]
+	mi := &file_control_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5759,7 +5953,7 @@ func (x *SetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{64}
+	return file_control_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *SetLimitsRequest) GetKey() string {
@@ -5787,7 +5981,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5799,7 +5993,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[65]
+	mi := &file_control_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5812,7 +6006,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{65}
+	return file_control_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ListAuditRequest) GetLimit() uint32 {
@@ -5842,7 +6036,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5854,7 +6048,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[66]
+	mi := &file_control_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5867,7 +6061,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{66}
+	return file_control_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ListAuditResponse) GetRecords() []*AuditRecord {
@@ -5906,7 +6100,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5918,7 +6112,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[67]
+	mi := &file_control_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5931,7 +6125,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{67}
+	return file_control_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *AuditRecord) GetAt() *Stamp {
@@ -5977,7 +6171,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5989,7 +6183,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[68]
+	mi := &file_control_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6002,7 +6196,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{68}
+	return file_control_proto_rawDescGZIP(), []int{70}
 }
 
 type DescribeResponse struct {
@@ -6057,7 +6251,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6069,7 +6263,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[69]
+	mi := &file_control_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6082,7 +6276,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{69}
+	return file_control_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *DescribeResponse) GetName() string {
@@ -6283,7 +6477,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6295,7 +6489,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[70]
+	mi := &file_control_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6308,7 +6502,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{70}
+	return file_control_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *OverruleRequest) GetReason() string {
@@ -6330,7 +6524,7 @@ type ChangeControllerRequest struct {
 
 func (x *ChangeControllerRequest) Reset() {
 	*x = ChangeControllerRequest{}
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6342,7 +6536,7 @@ func (x *ChangeControllerRequest) String() string {
 func (*ChangeControllerRequest) ProtoMessage() {}
 
 func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[71]
+	mi := &file_control_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6355,7 +6549,7 @@ func (x *ChangeControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeControllerRequest.ProtoReflect.Descriptor instead.
 func (*ChangeControllerRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{71}
+	return file_control_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ChangeControllerRequest) GetKey() string {
@@ -6388,7 +6582,7 @@ type KeysRequest struct {
 
 func (x *KeysRequest) Reset() {
 	*x = KeysRequest{}
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6400,7 +6594,7 @@ func (x *KeysRequest) String() string {
 func (*KeysRequest) ProtoMessage() {}
 
 func (x *KeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[72]
+	mi := &file_control_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6413,7 +6607,7 @@ func (x *KeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
 func (*KeysRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{72}
+	return file_control_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *KeysRequest) GetKey() string {
@@ -6435,7 +6629,7 @@ type HandOverRequest struct {
 
 func (x *HandOverRequest) Reset() {
 	*x = HandOverRequest{}
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6447,7 +6641,7 @@ func (x *HandOverRequest) String() string {
 func (*HandOverRequest) ProtoMessage() {}
 
 func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[73]
+	mi := &file_control_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6460,7 +6654,7 @@ func (x *HandOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverRequest.ProtoReflect.Descriptor instead.
 func (*HandOverRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{73}
+	return file_control_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *HandOverRequest) GetKey() string {
@@ -6492,7 +6686,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6504,7 +6698,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[74]
+	mi := &file_control_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6517,7 +6711,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{74}
+	return file_control_proto_rawDescGZIP(), []int{76}
 }
 
 type BackupPart struct {
@@ -6535,7 +6729,7 @@ type BackupPart struct {
 
 func (x *BackupPart) Reset() {
 	*x = BackupPart{}
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6547,7 +6741,7 @@ func (x *BackupPart) String() string {
 func (*BackupPart) ProtoMessage() {}
 
 func (x *BackupPart) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[75]
+	mi := &file_control_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6560,7 +6754,7 @@ func (x *BackupPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPart.ProtoReflect.Descriptor instead.
 func (*BackupPart) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{75}
+	return file_control_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *BackupPart) GetData() []byte {
@@ -6602,7 +6796,7 @@ type SetRecoveryKeyRequest struct {
 
 func (x *SetRecoveryKeyRequest) Reset() {
 	*x = SetRecoveryKeyRequest{}
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6614,7 +6808,7 @@ func (x *SetRecoveryKeyRequest) String() string {
 func (*SetRecoveryKeyRequest) ProtoMessage() {}
 
 func (x *SetRecoveryKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[76]
+	mi := &file_control_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6627,7 +6821,7 @@ func (x *SetRecoveryKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRecoveryKeyRequest.ProtoReflect.Descriptor instead.
 func (*SetRecoveryKeyRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{76}
+	return file_control_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *SetRecoveryKeyRequest) GetKey() string {
@@ -6664,7 +6858,7 @@ type KeepRequest struct {
 
 func (x *KeepRequest) Reset() {
 	*x = KeepRequest{}
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6676,7 +6870,7 @@ func (x *KeepRequest) String() string {
 func (*KeepRequest) ProtoMessage() {}
 
 func (x *KeepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[77]
+	mi := &file_control_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6689,7 +6883,7 @@ func (x *KeepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepRequest.ProtoReflect.Descriptor instead.
 func (*KeepRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{77}
+	return file_control_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *KeepRequest) GetKey() string {
@@ -6751,7 +6945,7 @@ type RestoreResponse struct {
 
 func (x *RestoreResponse) Reset() {
 	*x = RestoreResponse{}
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6763,7 +6957,7 @@ func (x *RestoreResponse) String() string {
 func (*RestoreResponse) ProtoMessage() {}
 
 func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[78]
+	mi := &file_control_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6776,7 +6970,7 @@ func (x *RestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreResponse.ProtoReflect.Descriptor instead.
 func (*RestoreResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{78}
+	return file_control_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *RestoreResponse) GetVoters() []string {
@@ -6797,7 +6991,7 @@ type RecordRequest struct {
 
 func (x *RecordRequest) Reset() {
 	*x = RecordRequest{}
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6809,7 +7003,7 @@ func (x *RecordRequest) String() string {
 func (*RecordRequest) ProtoMessage() {}
 
 func (x *RecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[79]
+	mi := &file_control_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6822,7 +7016,7 @@ func (x *RecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRequest.ProtoReflect.Descriptor instead.
 func (*RecordRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{79}
+	return file_control_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *RecordRequest) GetKey() string {
@@ -6857,7 +7051,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6869,7 +7063,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[80]
+	mi := &file_control_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6882,7 +7076,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{80}
+	return file_control_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *StatusRequest) GetService() string {
@@ -6912,7 +7106,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6924,7 +7118,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[81]
+	mi := &file_control_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6937,7 +7131,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{81}
+	return file_control_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *StatusResponse) GetServices() []*ServiceStatus {
@@ -7061,13 +7255,15 @@ type ServiceStatus struct {
 	// The hosts that are down, if they use up rollout.max_unavailable and so keep a drain waiting.
 	DrainWaitsFor *SomeHosts      `protobuf:"bytes,10503,opt,name=drain_waits_for,json=drainWaitsFor,proto3" json:"drain_waits_for,omitempty"`
 	Hotfixes      []*HotfixStatus `protobuf:"bytes,10400,rep,name=hotfixes,proto3" json:"hotfixes,omitempty"`
+	// The tryouts that are under way, have hosts, or have ended lately, oldest first.
+	Tryouts       []*Tryout `protobuf:"bytes,10300,rep,name=tryouts,proto3" json:"tryouts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7079,7 +7275,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[82]
+	mi := &file_control_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7092,7 +7288,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{82}
+	return file_control_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ServiceStatus) GetService() string {
@@ -7508,6 +7704,13 @@ func (x *ServiceStatus) GetHotfixes() []*HotfixStatus {
 	return nil
 }
 
+func (x *ServiceStatus) GetTryouts() []*Tryout {
+	if x != nil {
+		return x.Tryouts
+	}
+	return nil
+}
+
 // Whether a service is up, whichever releases its hosts run. It is about the hosts that count, in every stage.
 type ServiceHealth struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -7534,7 +7737,7 @@ type ServiceHealth struct {
 
 func (x *ServiceHealth) Reset() {
 	*x = ServiceHealth{}
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7546,7 +7749,7 @@ func (x *ServiceHealth) String() string {
 func (*ServiceHealth) ProtoMessage() {}
 
 func (x *ServiceHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[83]
+	mi := &file_control_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7559,7 +7762,7 @@ func (x *ServiceHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceHealth.ProtoReflect.Descriptor instead.
 func (*ServiceHealth) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{83}
+	return file_control_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *ServiceHealth) GetHosts() uint32 {
@@ -7646,7 +7849,7 @@ type KeptPrograms struct {
 
 func (x *KeptPrograms) Reset() {
 	*x = KeptPrograms{}
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7658,7 +7861,7 @@ func (x *KeptPrograms) String() string {
 func (*KeptPrograms) ProtoMessage() {}
 
 func (x *KeptPrograms) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[84]
+	mi := &file_control_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7671,7 +7874,7 @@ func (x *KeptPrograms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptPrograms.ProtoReflect.Descriptor instead.
 func (*KeptPrograms) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{84}
+	return file_control_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *KeptPrograms) GetHosts() *SomeHosts {
@@ -7715,7 +7918,7 @@ type OldPrograms struct {
 
 func (x *OldPrograms) Reset() {
 	*x = OldPrograms{}
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7727,7 +7930,7 @@ func (x *OldPrograms) String() string {
 func (*OldPrograms) ProtoMessage() {}
 
 func (x *OldPrograms) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[85]
+	mi := &file_control_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7740,7 +7943,7 @@ func (x *OldPrograms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldPrograms.ProtoReflect.Descriptor instead.
 func (*OldPrograms) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{85}
+	return file_control_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *OldPrograms) GetKilled() *SomeHosts {
@@ -7796,7 +7999,7 @@ type SomeHosts struct {
 
 func (x *SomeHosts) Reset() {
 	*x = SomeHosts{}
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7808,7 +8011,7 @@ func (x *SomeHosts) String() string {
 func (*SomeHosts) ProtoMessage() {}
 
 func (x *SomeHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[86]
+	mi := &file_control_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7821,7 +8024,7 @@ func (x *SomeHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SomeHosts.ProtoReflect.Descriptor instead.
 func (*SomeHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{86}
+	return file_control_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *SomeHosts) GetCount() uint32 {
@@ -7853,7 +8056,7 @@ type Absentees struct {
 
 func (x *Absentees) Reset() {
 	*x = Absentees{}
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7865,7 +8068,7 @@ func (x *Absentees) String() string {
 func (*Absentees) ProtoMessage() {}
 
 func (x *Absentees) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[87]
+	mi := &file_control_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7878,7 +8081,7 @@ func (x *Absentees) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absentees.ProtoReflect.Descriptor instead.
 func (*Absentees) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{87}
+	return file_control_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Absentees) GetSelector() *Selector {
@@ -7918,7 +8121,7 @@ type Stragglers struct {
 
 func (x *Stragglers) Reset() {
 	*x = Stragglers{}
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7930,7 +8133,7 @@ func (x *Stragglers) String() string {
 func (*Stragglers) ProtoMessage() {}
 
 func (x *Stragglers) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[88]
+	mi := &file_control_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7943,7 +8146,7 @@ func (x *Stragglers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stragglers.ProtoReflect.Descriptor instead.
 func (*Stragglers) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{88}
+	return file_control_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Stragglers) GetHosts() *SomeHosts {
@@ -7998,7 +8201,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8010,7 +8213,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[89]
+	mi := &file_control_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8023,7 +8226,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{89}
+	return file_control_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *StageStatus) GetName() string {
@@ -8119,7 +8322,7 @@ type GateStatus struct {
 
 func (x *GateStatus) Reset() {
 	*x = GateStatus{}
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8131,7 +8334,7 @@ func (x *GateStatus) String() string {
 func (*GateStatus) ProtoMessage() {}
 
 func (x *GateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[90]
+	mi := &file_control_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8144,7 +8347,7 @@ func (x *GateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateStatus.ProtoReflect.Descriptor instead.
 func (*GateStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{90}
+	return file_control_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *GateStatus) GetBuild() string {
@@ -8237,7 +8440,7 @@ type CanaryStatus struct {
 
 func (x *CanaryStatus) Reset() {
 	*x = CanaryStatus{}
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8249,7 +8452,7 @@ func (x *CanaryStatus) String() string {
 func (*CanaryStatus) ProtoMessage() {}
 
 func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[91]
+	mi := &file_control_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8262,7 +8465,7 @@ func (x *CanaryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryStatus.ProtoReflect.Descriptor instead.
 func (*CanaryStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{91}
+	return file_control_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *CanaryStatus) GetHosts() uint32 {
@@ -8312,7 +8515,7 @@ type Shortage struct {
 
 func (x *Shortage) Reset() {
 	*x = Shortage{}
-	mi := &file_control_proto_msgTypes[92]
+	mi := &file_control_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8324,7 +8527,7 @@ func (x *Shortage) String() string {
 func (*Shortage) ProtoMessage() {}
 
 func (x *Shortage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[92]
+	mi := &file_control_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8337,7 +8540,7 @@ func (x *Shortage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortage.ProtoReflect.Descriptor instead.
 func (*Shortage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{92}
+	return file_control_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Shortage) GetCommitsPerHour() uint32 {
@@ -8411,7 +8614,7 @@ type OverdueHosts struct {
 
 func (x *OverdueHosts) Reset() {
 	*x = OverdueHosts{}
-	mi := &file_control_proto_msgTypes[93]
+	mi := &file_control_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8423,7 +8626,7 @@ func (x *OverdueHosts) String() string {
 func (*OverdueHosts) ProtoMessage() {}
 
 func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[93]
+	mi := &file_control_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8436,7 +8639,7 @@ func (x *OverdueHosts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverdueHosts.ProtoReflect.Descriptor instead.
 func (*OverdueHosts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{93}
+	return file_control_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *OverdueHosts) GetPresent() uint32 {
@@ -8483,7 +8686,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_control_proto_msgTypes[94]
+	mi := &file_control_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8495,7 +8698,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[94]
+	mi := &file_control_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8508,7 +8711,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{94}
+	return file_control_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *Counts) GetHosts() uint32 {
@@ -8572,7 +8775,7 @@ type RegionStatus struct {
 
 func (x *RegionStatus) Reset() {
 	*x = RegionStatus{}
-	mi := &file_control_proto_msgTypes[95]
+	mi := &file_control_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8584,7 +8787,7 @@ func (x *RegionStatus) String() string {
 func (*RegionStatus) ProtoMessage() {}
 
 func (x *RegionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[95]
+	mi := &file_control_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8597,7 +8800,7 @@ func (x *RegionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionStatus.ProtoReflect.Descriptor instead.
 func (*RegionStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{95}
+	return file_control_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *RegionStatus) GetRegion() string {
@@ -8638,7 +8841,7 @@ type RackStatus struct {
 
 func (x *RackStatus) Reset() {
 	*x = RackStatus{}
-	mi := &file_control_proto_msgTypes[96]
+	mi := &file_control_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8650,7 +8853,7 @@ func (x *RackStatus) String() string {
 func (*RackStatus) ProtoMessage() {}
 
 func (x *RackStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[96]
+	mi := &file_control_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8663,7 +8866,7 @@ func (x *RackStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RackStatus.ProtoReflect.Descriptor instead.
 func (*RackStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{96}
+	return file_control_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *RackStatus) GetRack() string {
@@ -8700,7 +8903,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_control_proto_msgTypes[97]
+	mi := &file_control_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8712,7 +8915,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[97]
+	mi := &file_control_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8725,7 +8928,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{97}
+	return file_control_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *Flow) GetBuild() string {
@@ -8797,7 +9000,7 @@ type EnrolRequest struct {
 
 func (x *EnrolRequest) Reset() {
 	*x = EnrolRequest{}
-	mi := &file_control_proto_msgTypes[98]
+	mi := &file_control_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8809,7 +9012,7 @@ func (x *EnrolRequest) String() string {
 func (*EnrolRequest) ProtoMessage() {}
 
 func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[98]
+	mi := &file_control_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8822,7 +9025,7 @@ func (x *EnrolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrolRequest.ProtoReflect.Descriptor instead.
 func (*EnrolRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{98}
+	return file_control_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *EnrolRequest) GetTokenSecret() []byte {
@@ -8856,7 +9059,7 @@ type IntroduceRequest struct {
 
 func (x *IntroduceRequest) Reset() {
 	*x = IntroduceRequest{}
-	mi := &file_control_proto_msgTypes[99]
+	mi := &file_control_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8868,7 +9071,7 @@ func (x *IntroduceRequest) String() string {
 func (*IntroduceRequest) ProtoMessage() {}
 
 func (x *IntroduceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[99]
+	mi := &file_control_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8881,7 +9084,7 @@ func (x *IntroduceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntroduceRequest.ProtoReflect.Descriptor instead.
 func (*IntroduceRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{99}
+	return file_control_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *IntroduceRequest) GetCertificate() []byte {
@@ -8901,7 +9104,7 @@ type IntroduceResponse struct {
 
 func (x *IntroduceResponse) Reset() {
 	*x = IntroduceResponse{}
-	mi := &file_control_proto_msgTypes[100]
+	mi := &file_control_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8913,7 +9116,7 @@ func (x *IntroduceResponse) String() string {
 func (*IntroduceResponse) ProtoMessage() {}
 
 func (x *IntroduceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[100]
+	mi := &file_control_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8926,7 +9129,7 @@ func (x *IntroduceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntroduceResponse.ProtoReflect.Descriptor instead.
 func (*IntroduceResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{100}
+	return file_control_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *IntroduceResponse) GetOffRecord() []byte {
@@ -8946,7 +9149,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_control_proto_msgTypes[101]
+	mi := &file_control_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8958,7 +9161,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[101]
+	mi := &file_control_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8971,7 +9174,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{101}
+	return file_control_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *RenewRequest) GetAddress() string {
@@ -8998,7 +9201,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_control_proto_msgTypes[102]
+	mi := &file_control_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9010,7 +9213,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[102]
+	mi := &file_control_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9023,7 +9226,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{102}
+	return file_control_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *Credentials) GetCertificate() []byte {
@@ -9069,7 +9272,7 @@ type LeaveRequest struct {
 
 func (x *LeaveRequest) Reset() {
 	*x = LeaveRequest{}
-	mi := &file_control_proto_msgTypes[103]
+	mi := &file_control_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9081,7 +9284,7 @@ func (x *LeaveRequest) String() string {
 func (*LeaveRequest) ProtoMessage() {}
 
 func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[103]
+	mi := &file_control_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9094,7 +9297,7 @@ func (x *LeaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveRequest.ProtoReflect.Descriptor instead.
 func (*LeaveRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{103}
+	return file_control_proto_rawDescGZIP(), []int{105}
 }
 
 type GetRosterRequest struct {
@@ -9105,7 +9308,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_control_proto_msgTypes[104]
+	mi := &file_control_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9117,7 +9320,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[104]
+	mi := &file_control_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9130,7 +9333,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{104}
+	return file_control_proto_rawDescGZIP(), []int{106}
 }
 
 type ObserveCommitsRequest struct {
@@ -9156,7 +9359,7 @@ type ObserveCommitsRequest struct {
 
 func (x *ObserveCommitsRequest) Reset() {
 	*x = ObserveCommitsRequest{}
-	mi := &file_control_proto_msgTypes[105]
+	mi := &file_control_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9168,7 +9371,7 @@ func (x *ObserveCommitsRequest) String() string {
 func (*ObserveCommitsRequest) ProtoMessage() {}
 
 func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[105]
+	mi := &file_control_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9181,7 +9384,7 @@ func (x *ObserveCommitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveCommitsRequest.ProtoReflect.Descriptor instead.
 func (*ObserveCommitsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{105}
+	return file_control_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *ObserveCommitsRequest) GetService() string {
@@ -9272,7 +9475,7 @@ type ClaimCommitRequest struct {
 
 func (x *ClaimCommitRequest) Reset() {
 	*x = ClaimCommitRequest{}
-	mi := &file_control_proto_msgTypes[106]
+	mi := &file_control_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9284,7 +9487,7 @@ func (x *ClaimCommitRequest) String() string {
 func (*ClaimCommitRequest) ProtoMessage() {}
 
 func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[106]
+	mi := &file_control_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9297,7 +9500,7 @@ func (x *ClaimCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitRequest.ProtoReflect.Descriptor instead.
 func (*ClaimCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{106}
+	return file_control_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *ClaimCommitRequest) GetUnreadable() map[string]string {
@@ -9371,7 +9574,7 @@ type Setback struct {
 
 func (x *Setback) Reset() {
 	*x = Setback{}
-	mi := &file_control_proto_msgTypes[107]
+	mi := &file_control_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9383,7 +9586,7 @@ func (x *Setback) String() string {
 func (*Setback) ProtoMessage() {}
 
 func (x *Setback) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[107]
+	mi := &file_control_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9396,7 +9599,7 @@ func (x *Setback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setback.ProtoReflect.Descriptor instead.
 func (*Setback) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{107}
+	return file_control_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *Setback) GetCommit() string {
@@ -9455,7 +9658,7 @@ type ClaimCommitResponse struct {
 
 func (x *ClaimCommitResponse) Reset() {
 	*x = ClaimCommitResponse{}
-	mi := &file_control_proto_msgTypes[108]
+	mi := &file_control_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9467,7 +9670,7 @@ func (x *ClaimCommitResponse) String() string {
 func (*ClaimCommitResponse) ProtoMessage() {}
 
 func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[108]
+	mi := &file_control_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9480,7 +9683,7 @@ func (x *ClaimCommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimCommitResponse.ProtoReflect.Descriptor instead.
 func (*ClaimCommitResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{108}
+	return file_control_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *ClaimCommitResponse) GetService() *Service {
@@ -9573,7 +9776,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_control_proto_msgTypes[109]
+	mi := &file_control_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9585,7 +9788,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[109]
+	mi := &file_control_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9598,7 +9801,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{109}
+	return file_control_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *Change) GetCommit() string {
@@ -9625,7 +9828,7 @@ type ClaimRevertRequest struct {
 
 func (x *ClaimRevertRequest) Reset() {
 	*x = ClaimRevertRequest{}
-	mi := &file_control_proto_msgTypes[110]
+	mi := &file_control_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9637,7 +9840,7 @@ func (x *ClaimRevertRequest) String() string {
 func (*ClaimRevertRequest) ProtoMessage() {}
 
 func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[110]
+	mi := &file_control_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9650,7 +9853,7 @@ func (x *ClaimRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRevertRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{110}
+	return file_control_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *ClaimRevertRequest) GetBranches() *ClaimCommitRequest {
@@ -9694,7 +9897,7 @@ type RevertJob struct {
 
 func (x *RevertJob) Reset() {
 	*x = RevertJob{}
-	mi := &file_control_proto_msgTypes[111]
+	mi := &file_control_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9706,7 +9909,7 @@ func (x *RevertJob) String() string {
 func (*RevertJob) ProtoMessage() {}
 
 func (x *RevertJob) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[111]
+	mi := &file_control_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9719,7 +9922,7 @@ func (x *RevertJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertJob.ProtoReflect.Descriptor instead.
 func (*RevertJob) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{111}
+	return file_control_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *RevertJob) GetService() *Service {
@@ -9844,7 +10047,7 @@ type FinishRevertRequest struct {
 
 func (x *FinishRevertRequest) Reset() {
 	*x = FinishRevertRequest{}
-	mi := &file_control_proto_msgTypes[112]
+	mi := &file_control_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9856,7 +10059,7 @@ func (x *FinishRevertRequest) String() string {
 func (*FinishRevertRequest) ProtoMessage() {}
 
 func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[112]
+	mi := &file_control_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9869,7 +10072,7 @@ func (x *FinishRevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRevertRequest.ProtoReflect.Descriptor instead.
 func (*FinishRevertRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{112}
+	return file_control_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *FinishRevertRequest) GetService() string {
@@ -9948,7 +10151,7 @@ type ExtendClaimRequest struct {
 
 func (x *ExtendClaimRequest) Reset() {
 	*x = ExtendClaimRequest{}
-	mi := &file_control_proto_msgTypes[113]
+	mi := &file_control_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9960,7 +10163,7 @@ func (x *ExtendClaimRequest) String() string {
 func (*ExtendClaimRequest) ProtoMessage() {}
 
 func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[113]
+	mi := &file_control_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9973,7 +10176,7 @@ func (x *ExtendClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimRequest.ProtoReflect.Descriptor instead.
 func (*ExtendClaimRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{113}
+	return file_control_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *ExtendClaimRequest) GetService() string {
@@ -10032,7 +10235,7 @@ type ExtendClaimResponse struct {
 
 func (x *ExtendClaimResponse) Reset() {
 	*x = ExtendClaimResponse{}
-	mi := &file_control_proto_msgTypes[114]
+	mi := &file_control_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10044,7 +10247,7 @@ func (x *ExtendClaimResponse) String() string {
 func (*ExtendClaimResponse) ProtoMessage() {}
 
 func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[114]
+	mi := &file_control_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10057,7 +10260,7 @@ func (x *ExtendClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendClaimResponse.ProtoReflect.Descriptor instead.
 func (*ExtendClaimResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{114}
+	return file_control_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *ExtendClaimResponse) GetLost() bool {
@@ -10111,7 +10314,7 @@ type FinishCommitRequest struct {
 
 func (x *FinishCommitRequest) Reset() {
 	*x = FinishCommitRequest{}
-	mi := &file_control_proto_msgTypes[115]
+	mi := &file_control_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10123,7 +10326,7 @@ func (x *FinishCommitRequest) String() string {
 func (*FinishCommitRequest) ProtoMessage() {}
 
 func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[115]
+	mi := &file_control_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10136,7 +10339,7 @@ func (x *FinishCommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCommitRequest.ProtoReflect.Descriptor instead.
 func (*FinishCommitRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{115}
+	return file_control_proto_rawDescGZIP(), []int{117}
 }
 
 func (x *FinishCommitRequest) GetService() string {
@@ -10256,7 +10459,7 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\ffleetwave.v1\x1a\vafter.proto\x1a\x11commitstate.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\fevents.proto\x1a\vfleet.proto\x1a\rrestart.proto\"\x06\n" +
+	"\rcontrol.proto\x12\ffleetwave.v1\x1a\vafter.proto\x1a\x11commitstate.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\fevents.proto\x1a\vfleet.proto\x1a\ftryout.proto\x1a\rrestart.proto\"\x06\n" +
 	"\x04Done\"\xde\x02\n" +
 	"\x13ApplyServiceRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
@@ -10340,7 +10543,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11GetServiceRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1f\n" +
 	"\vwith_branch\x18\x02 \x01(\bR\n" +
-	"withBranch\"\x88\t\n" +
+	"withBranch\"\xfa\t\n" +
 	"\x12GetServiceResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12*\n" +
 	"\x04goal\x18\x02 \x01(\v2\x16.fleetwave.v1.GoalViewR\x04goal\x12%\n" +
@@ -10369,7 +10572,9 @@ const file_control_proto_rawDesc = "" +
 	"\fwaiting_tips\x18\x98C \x03(\tR\vwaitingTips\x12\"\n" +
 	"\faccepted_tip\x18\x99C \x01(\tR\vacceptedTip\x121\n" +
 	"\bhotfixes\x18\xc8L \x03(\v2\x14.fleetwave.v1.HotfixR\bhotfixes\x12E\n" +
-	"\x13hotfix_for_builders\x18\xc9L \x01(\v2\x14.fleetwave.v1.HotfixR\x11hotfixForBuildersB\x15\n" +
+	"\x13hotfix_for_builders\x18\xc9L \x01(\v2\x14.fleetwave.v1.HotfixR\x11hotfixForBuilders\x12/\n" +
+	"\atryouts\x18\xbcP \x03(\v2\x14.fleetwave.v1.TryoutR\atryouts\x12?\n" +
+	"\x10tryouts_to_build\x18\xbdP \x03(\v2\x14.fleetwave.v1.TryoutR\x0etryoutsToBuildB\x15\n" +
 	"\x13_branch_read_ms_ago\"\x83\x01\n" +
 	"\vBarredBuild\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
@@ -10452,10 +10657,11 @@ const file_control_proto_rawDesc = "" +
 	"\x0ereplace_hotfix\x18\xa0Q \x01(\bR\rreplaceHotfix\"F\n" +
 	"\x11GetRolloutRequest\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\x03R\x06waitMs\"E\n" +
+	"\await_ms\x18\x02 \x01(\x03R\x06waitMs\"i\n" +
 	"\x13ListRolloutsRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"I\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\"\n" +
+	"\fwith_tryouts\x18\xbcP \x01(\bR\vwithTryouts\"I\n" +
 	"\x14ListRolloutsResponse\x121\n" +
 	"\brollouts\x18\x01 \x03(\v2\x15.fleetwave.v1.RolloutR\brollouts\"\xb4\x02\n" +
 	"\x11FindTargetRequest\x12;\n" +
@@ -10522,7 +10728,7 @@ const file_control_proto_rawDesc = "" +
 	"\fACTION_ABORT\x10\x04\"D\n" +
 	"\x10GetCommitRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
-	"\x06commit\x18\x02 \x01(\tR\x06commit\"\xc1\b\n" +
+	"\x06commit\x18\x02 \x01(\tR\x06commit\"\xf0\b\n" +
 	"\x11GetCommitResponse\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x120\n" +
 	"\aawaited\x18\xe8R \x01(\v2\x15.fleetwave.v1.AwaitedR\aawaited\x12\x1a\n" +
@@ -10559,7 +10765,8 @@ const file_control_proto_rawDesc = "" +
 	"\runknown_hosts\x18\xfdC \x01(\rR\funknownHosts\x12\x1e\n" +
 	"\n" +
 	"built_from\x18\xfeC \x01(\tR\tbuiltFrom\x123\n" +
-	"\bshortage\x18\xf0G \x01(\v2\x16.fleetwave.v1.ShortageR\bshortage\"\x97\x01\n" +
+	"\bshortage\x18\xf0G \x01(\v2\x16.fleetwave.v1.ShortageR\bshortage\x12-\n" +
+	"\x06tryout\x18\xbcP \x01(\v2\x14.fleetwave.v1.TryoutR\x06tryout\"\x97\x01\n" +
 	"\rCommitInStage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1f\n" +
@@ -10583,7 +10790,21 @@ const file_control_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12,\n" +
 	"\x05hosts\x18\x03 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xa4\x01\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xf1\x01\n" +
+	"\n" +
+	"TryRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\x12\x10\n" +
+	"\x03ref\x18\x03 \x01(\tR\x03ref\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x16\n" +
+	"\x06commit\x18\x05 \x01(\tR\x06commit\x12\x14\n" +
+	"\x05count\x18\x06 \x01(\rR\x05count\x12,\n" +
+	"\x05among\x18\a \x01(\v2\x16.fleetwave.v1.SelectorR\x05among\x12\x1f\n" +
+	"\vduration_ms\x18\b \x01(\x03R\n" +
+	"durationMs\x12\x10\n" +
+	"\x03end\x18\t \x01(\bR\x03end\"%\n" +
+	"\vTryResponse\x12\x16\n" +
+	"\x06tryout\x18\x01 \x01(\tR\x06tryout\"\xa4\x01\n" +
 	"\fUnpinRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12,\n" +
@@ -10868,7 +11089,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xa2\x14\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xd3\x14\n" +
 	"\rServiceStatus\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x15\n" +
 	"\x05after\x18\xe8R \x03(\tR\x05after\x12\x1d\n" +
@@ -10938,7 +11159,8 @@ const file_control_proto_rawDesc = "" +
 	"\x0eawaiting_drain\x18\x85R \x01(\v2\x17.fleetwave.v1.SomeHostsR\rawaitingDrain\x12A\n" +
 	"\x0fneeded_replicas\x18\x86R \x01(\v2\x17.fleetwave.v1.SomeHostsR\x0eneededReplicas\x12@\n" +
 	"\x0fdrain_waits_for\x18\x87R \x01(\v2\x17.fleetwave.v1.SomeHostsR\rdrainWaitsFor\x127\n" +
-	"\bhotfixes\x18\xa0Q \x03(\v2\x1a.fleetwave.v1.HotfixStatusR\bhotfixes\"\xc9\x03\n" +
+	"\bhotfixes\x18\xa0Q \x03(\v2\x1a.fleetwave.v1.HotfixStatusR\bhotfixes\x12/\n" +
+	"\atryouts\x18\xbcP \x03(\v2\x14.fleetwave.v1.TryoutR\atryouts\"\xc9\x03\n" +
 	"\rServiceHealth\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\rR\ahealthy\x12+\n" +
@@ -11194,7 +11416,7 @@ const file_control_proto_rawDesc = "" +
 	"\x16BOTTLENECK_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fBOTTLENECK_DISK\x10\x01\x12\x13\n" +
 	"\x0fBOTTLENECK_LINK\x10\x02\x12\x18\n" +
-	"\x14BOTTLENECK_PROCESSOR\x10\x032\xb7\x1f\n" +
+	"\x14BOTTLENECK_PROCESSOR\x10\x032\xf3\x1f\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -11231,7 +11453,8 @@ const file_control_proto_rawDesc = "" +
 	"FreeCommit\x12\x19.fleetwave.v1.CommitOrder\x1a\x12.fleetwave.v1.Done\x12:\n" +
 	"\tAcceptTip\x12\x19.fleetwave.v1.CommitOrder\x1a\x12.fleetwave.v1.Done\x123\n" +
 	"\x03Pin\x12\x18.fleetwave.v1.PinRequest\x1a\x12.fleetwave.v1.Done\x127\n" +
-	"\x05Unpin\x12\x1a.fleetwave.v1.UnpinRequest\x1a\x12.fleetwave.v1.Done\x129\n" +
+	"\x05Unpin\x12\x1a.fleetwave.v1.UnpinRequest\x1a\x12.fleetwave.v1.Done\x12:\n" +
+	"\x03Try\x12\x18.fleetwave.v1.TryRequest\x1a\x19.fleetwave.v1.TryResponse\x129\n" +
 	"\x06Hotfix\x12\x1b.fleetwave.v1.HotfixRequest\x1a\x12.fleetwave.v1.Done\x12;\n" +
 	"\aPublish\x12\x1c.fleetwave.v1.PublishRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
 	"\tListHosts\x12\x1e.fleetwave.v1.ListHostsRequest\x1a\x1f.fleetwave.v1.ListHostsResponse\x12X\n" +
@@ -11273,7 +11496,7 @@ const file_control_proto_rawDesc = "" +
 	"\tGetRoster\x12\x1e.fleetwave.v1.GetRosterRequest\x1a\x14.fleetwave.v1.Signed\x12U\n" +
 	"\fFetchSecrets\x12!.fleetwave.v1.FetchSecretsRequest\x1a\".fleetwave.v1.FetchSecretsResponse\x127\n" +
 	"\x05Leave\x12\x1a.fleetwave.v1.LeaveRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
-	"\tIntroduce\x12\x1e.fleetwave.v1.IntroduceRequest\x1a\x1f.fleetwave.v1.IntroduceResponse2\x95\x04\n" +
+	"\tIntroduce\x12\x1e.fleetwave.v1.IntroduceRequest\x1a\x1f.fleetwave.v1.IntroduceResponse2\xd5\x04\n" +
 	"\bBuilding\x12I\n" +
 	"\x0eObserveCommits\x12#.fleetwave.v1.ObserveCommitsRequest\x1a\x12.fleetwave.v1.Done\x12R\n" +
 	"\vClaimCommit\x12 .fleetwave.v1.ClaimCommitRequest\x1a!.fleetwave.v1.ClaimCommitResponse\x12R\n" +
@@ -11281,6 +11504,7 @@ const file_control_proto_rawDesc = "" +
 	"\fFinishCommit\x12!.fleetwave.v1.FinishCommitRequest\x1a\x12.fleetwave.v1.Done\x12H\n" +
 	"\vClaimRevert\x12 .fleetwave.v1.ClaimRevertRequest\x1a\x17.fleetwave.v1.RevertJob\x12E\n" +
 	"\fFinishRevert\x12!.fleetwave.v1.FinishRevertRequest\x1a\x12.fleetwave.v1.Done\x12>\n" +
+	"\fReportTryout\x12\x1a.fleetwave.v1.TryoutReport\x1a\x12.fleetwave.v1.Done\x12>\n" +
 	"\fReportHotfix\x12\x1a.fleetwave.v1.HotfixReport\x1a\x12.fleetwave.v1.DoneB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
@@ -11296,7 +11520,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 128)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 130)
 var file_control_proto_goTypes = []any{
 	(Bottleneck)(0),                     // 0: fleetwave.v1.Bottleneck
 	(SteerRequest_Action)(0),            // 1: fleetwave.v1.SteerRequest.Action
@@ -11346,418 +11570,431 @@ var file_control_proto_goTypes = []any{
 	(*PublishRequest)(nil),              // 45: fleetwave.v1.PublishRequest
 	(*CommitOrder)(nil),                 // 46: fleetwave.v1.CommitOrder
 	(*PinRequest)(nil),                  // 47: fleetwave.v1.PinRequest
-	(*UnpinRequest)(nil),                // 48: fleetwave.v1.UnpinRequest
-	(*HotfixRequest)(nil),               // 49: fleetwave.v1.HotfixRequest
-	(*HotfixStatus)(nil),                // 50: fleetwave.v1.HotfixStatus
-	(*Hotfix)(nil),                      // 51: fleetwave.v1.Hotfix
-	(*HotfixReport)(nil),                // 52: fleetwave.v1.HotfixReport
-	(*RebuildRequest)(nil),              // 53: fleetwave.v1.RebuildRequest
-	(*ListCommitsRequest)(nil),          // 54: fleetwave.v1.ListCommitsRequest
-	(*CommitTimes)(nil),                 // 55: fleetwave.v1.CommitTimes
-	(*ListCommitsResponse)(nil),         // 56: fleetwave.v1.ListCommitsResponse
-	(*ListCanaryRunsRequest)(nil),       // 57: fleetwave.v1.ListCanaryRunsRequest
-	(*ListCanaryRunsResponse)(nil),      // 58: fleetwave.v1.ListCanaryRunsResponse
-	(*ListHostsRequest)(nil),            // 59: fleetwave.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),           // 60: fleetwave.v1.ListHostsResponse
-	(*HostStatus)(nil),                  // 61: fleetwave.v1.HostStatus
-	(*HostService)(nil),                 // 62: fleetwave.v1.HostService
-	(*ChangeNodeRequest)(nil),           // 63: fleetwave.v1.ChangeNodeRequest
-	(*RevokeTokensRequest)(nil),         // 64: fleetwave.v1.RevokeTokensRequest
-	(*CreateTokenRequest)(nil),          // 65: fleetwave.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),         // 66: fleetwave.v1.CreateTokenResponse
-	(*FinishUpgradeRequest)(nil),        // 67: fleetwave.v1.FinishUpgradeRequest
-	(*SetLimitsRequest)(nil),            // 68: fleetwave.v1.SetLimitsRequest
-	(*ListAuditRequest)(nil),            // 69: fleetwave.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),           // 70: fleetwave.v1.ListAuditResponse
-	(*AuditRecord)(nil),                 // 71: fleetwave.v1.AuditRecord
-	(*DescribeRequest)(nil),             // 72: fleetwave.v1.DescribeRequest
-	(*DescribeResponse)(nil),            // 73: fleetwave.v1.DescribeResponse
-	(*OverruleRequest)(nil),             // 74: fleetwave.v1.OverruleRequest
-	(*ChangeControllerRequest)(nil),     // 75: fleetwave.v1.ChangeControllerRequest
-	(*KeysRequest)(nil),                 // 76: fleetwave.v1.KeysRequest
-	(*HandOverRequest)(nil),             // 77: fleetwave.v1.HandOverRequest
-	(*BackupRequest)(nil),               // 78: fleetwave.v1.BackupRequest
-	(*BackupPart)(nil),                  // 79: fleetwave.v1.BackupPart
-	(*SetRecoveryKeyRequest)(nil),       // 80: fleetwave.v1.SetRecoveryKeyRequest
-	(*KeepRequest)(nil),                 // 81: fleetwave.v1.KeepRequest
-	(*RestoreResponse)(nil),             // 82: fleetwave.v1.RestoreResponse
-	(*RecordRequest)(nil),               // 83: fleetwave.v1.RecordRequest
-	(*StatusRequest)(nil),               // 84: fleetwave.v1.StatusRequest
-	(*StatusResponse)(nil),              // 85: fleetwave.v1.StatusResponse
-	(*ServiceStatus)(nil),               // 86: fleetwave.v1.ServiceStatus
-	(*ServiceHealth)(nil),               // 87: fleetwave.v1.ServiceHealth
-	(*KeptPrograms)(nil),                // 88: fleetwave.v1.KeptPrograms
-	(*OldPrograms)(nil),                 // 89: fleetwave.v1.OldPrograms
-	(*SomeHosts)(nil),                   // 90: fleetwave.v1.SomeHosts
-	(*Absentees)(nil),                   // 91: fleetwave.v1.Absentees
-	(*Stragglers)(nil),                  // 92: fleetwave.v1.Stragglers
-	(*StageStatus)(nil),                 // 93: fleetwave.v1.StageStatus
-	(*GateStatus)(nil),                  // 94: fleetwave.v1.GateStatus
-	(*CanaryStatus)(nil),                // 95: fleetwave.v1.CanaryStatus
-	(*Shortage)(nil),                    // 96: fleetwave.v1.Shortage
-	(*OverdueHosts)(nil),                // 97: fleetwave.v1.OverdueHosts
-	(*Counts)(nil),                      // 98: fleetwave.v1.Counts
-	(*RegionStatus)(nil),                // 99: fleetwave.v1.RegionStatus
-	(*RackStatus)(nil),                  // 100: fleetwave.v1.RackStatus
-	(*Flow)(nil),                        // 101: fleetwave.v1.Flow
-	(*EnrolRequest)(nil),                // 102: fleetwave.v1.EnrolRequest
-	(*IntroduceRequest)(nil),            // 103: fleetwave.v1.IntroduceRequest
-	(*IntroduceResponse)(nil),           // 104: fleetwave.v1.IntroduceResponse
-	(*RenewRequest)(nil),                // 105: fleetwave.v1.RenewRequest
-	(*Credentials)(nil),                 // 106: fleetwave.v1.Credentials
-	(*LeaveRequest)(nil),                // 107: fleetwave.v1.LeaveRequest
-	(*GetRosterRequest)(nil),            // 108: fleetwave.v1.GetRosterRequest
-	(*ObserveCommitsRequest)(nil),       // 109: fleetwave.v1.ObserveCommitsRequest
-	(*ClaimCommitRequest)(nil),          // 110: fleetwave.v1.ClaimCommitRequest
-	(*Setback)(nil),                     // 111: fleetwave.v1.Setback
-	(*ClaimCommitResponse)(nil),         // 112: fleetwave.v1.ClaimCommitResponse
-	(*Change)(nil),                      // 113: fleetwave.v1.Change
-	(*ClaimRevertRequest)(nil),          // 114: fleetwave.v1.ClaimRevertRequest
-	(*RevertJob)(nil),                   // 115: fleetwave.v1.RevertJob
-	(*FinishRevertRequest)(nil),         // 116: fleetwave.v1.FinishRevertRequest
-	(*ExtendClaimRequest)(nil),          // 117: fleetwave.v1.ExtendClaimRequest
-	(*ExtendClaimResponse)(nil),         // 118: fleetwave.v1.ExtendClaimResponse
-	(*FinishCommitRequest)(nil),         // 119: fleetwave.v1.FinishCommitRequest
-	nil,                                 // 120: fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	nil,                                 // 121: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	nil,                                 // 122: fleetwave.v1.DescribeResponse.StoresBehindEntry
-	nil,                                 // 123: fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	nil,                                 // 124: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	nil,                                 // 125: fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	nil,                                 // 126: fleetwave.v1.DescribeResponse.BuildersLackEntry
-	nil,                                 // 127: fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	nil,                                 // 128: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	nil,                                 // 129: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	nil,                                 // 130: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	nil,                                 // 131: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	(*Service)(nil),                     // 132: fleetwave.v1.Service
-	(*Stamp)(nil),                       // 133: fleetwave.v1.Stamp
-	(*Restart)(nil),                     // 134: fleetwave.v1.Restart
-	(*Release)(nil),                     // 135: fleetwave.v1.Release
-	(*Selector)(nil),                    // 136: fleetwave.v1.Selector
-	(*Stage)(nil),                       // 137: fleetwave.v1.Stage
-	(*Tree)(nil),                        // 138: fleetwave.v1.Tree
-	(*Signed)(nil),                      // 139: fleetwave.v1.Signed
-	(*Node)(nil),                        // 140: fleetwave.v1.Node
-	(*Policy)(nil),                      // 141: fleetwave.v1.Policy
-	(*Rollout)(nil),                     // 142: fleetwave.v1.Rollout
-	(*Awaited)(nil),                     // 143: fleetwave.v1.Awaited
-	(*Commit)(nil),                      // 144: fleetwave.v1.Commit
-	(CommitState_Reason)(0),             // 145: fleetwave.v1.CommitState.Reason
-	(*CanaryRun)(nil),                   // 146: fleetwave.v1.CanaryRun
-	(Role)(0),                           // 147: fleetwave.v1.Role
-	(*Limits)(nil),                      // 148: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 149: fleetwave.v1.Incident
-	(*PinStatus)(nil),                   // 150: fleetwave.v1.PinStatus
-	(*Proposal)(nil),                    // 151: fleetwave.v1.Proposal
-	(*RestartRequest)(nil),              // 152: fleetwave.v1.RestartRequest
-	(*ListEndpointsRequest)(nil),        // 153: fleetwave.v1.ListEndpointsRequest
-	(*SetAccessRequest)(nil),            // 154: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 155: fleetwave.v1.GetAccessRequest
-	(*ListEventsRequest)(nil),           // 156: fleetwave.v1.ListEventsRequest
-	(*ListProvidersRequest)(nil),        // 157: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 158: fleetwave.v1.SignInRequest
-	(*Build)(nil),                       // 159: fleetwave.v1.Build
-	(*RollbackPreview)(nil),             // 160: fleetwave.v1.RollbackPreview
-	(*RestartResponse)(nil),             // 161: fleetwave.v1.RestartResponse
-	(*ListEndpointsResponse)(nil),       // 162: fleetwave.v1.ListEndpointsResponse
-	(*GetAccessResponse)(nil),           // 163: fleetwave.v1.GetAccessResponse
-	(*ListEventsResponse)(nil),          // 164: fleetwave.v1.ListEventsResponse
-	(*ListProvidersResponse)(nil),       // 165: fleetwave.v1.ListProvidersResponse
+	(*TryRequest)(nil),                  // 48: fleetwave.v1.TryRequest
+	(*TryResponse)(nil),                 // 49: fleetwave.v1.TryResponse
+	(*UnpinRequest)(nil),                // 50: fleetwave.v1.UnpinRequest
+	(*HotfixRequest)(nil),               // 51: fleetwave.v1.HotfixRequest
+	(*HotfixStatus)(nil),                // 52: fleetwave.v1.HotfixStatus
+	(*Hotfix)(nil),                      // 53: fleetwave.v1.Hotfix
+	(*HotfixReport)(nil),                // 54: fleetwave.v1.HotfixReport
+	(*RebuildRequest)(nil),              // 55: fleetwave.v1.RebuildRequest
+	(*ListCommitsRequest)(nil),          // 56: fleetwave.v1.ListCommitsRequest
+	(*CommitTimes)(nil),                 // 57: fleetwave.v1.CommitTimes
+	(*ListCommitsResponse)(nil),         // 58: fleetwave.v1.ListCommitsResponse
+	(*ListCanaryRunsRequest)(nil),       // 59: fleetwave.v1.ListCanaryRunsRequest
+	(*ListCanaryRunsResponse)(nil),      // 60: fleetwave.v1.ListCanaryRunsResponse
+	(*ListHostsRequest)(nil),            // 61: fleetwave.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),           // 62: fleetwave.v1.ListHostsResponse
+	(*HostStatus)(nil),                  // 63: fleetwave.v1.HostStatus
+	(*HostService)(nil),                 // 64: fleetwave.v1.HostService
+	(*ChangeNodeRequest)(nil),           // 65: fleetwave.v1.ChangeNodeRequest
+	(*RevokeTokensRequest)(nil),         // 66: fleetwave.v1.RevokeTokensRequest
+	(*CreateTokenRequest)(nil),          // 67: fleetwave.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),         // 68: fleetwave.v1.CreateTokenResponse
+	(*FinishUpgradeRequest)(nil),        // 69: fleetwave.v1.FinishUpgradeRequest
+	(*SetLimitsRequest)(nil),            // 70: fleetwave.v1.SetLimitsRequest
+	(*ListAuditRequest)(nil),            // 71: fleetwave.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),           // 72: fleetwave.v1.ListAuditResponse
+	(*AuditRecord)(nil),                 // 73: fleetwave.v1.AuditRecord
+	(*DescribeRequest)(nil),             // 74: fleetwave.v1.DescribeRequest
+	(*DescribeResponse)(nil),            // 75: fleetwave.v1.DescribeResponse
+	(*OverruleRequest)(nil),             // 76: fleetwave.v1.OverruleRequest
+	(*ChangeControllerRequest)(nil),     // 77: fleetwave.v1.ChangeControllerRequest
+	(*KeysRequest)(nil),                 // 78: fleetwave.v1.KeysRequest
+	(*HandOverRequest)(nil),             // 79: fleetwave.v1.HandOverRequest
+	(*BackupRequest)(nil),               // 80: fleetwave.v1.BackupRequest
+	(*BackupPart)(nil),                  // 81: fleetwave.v1.BackupPart
+	(*SetRecoveryKeyRequest)(nil),       // 82: fleetwave.v1.SetRecoveryKeyRequest
+	(*KeepRequest)(nil),                 // 83: fleetwave.v1.KeepRequest
+	(*RestoreResponse)(nil),             // 84: fleetwave.v1.RestoreResponse
+	(*RecordRequest)(nil),               // 85: fleetwave.v1.RecordRequest
+	(*StatusRequest)(nil),               // 86: fleetwave.v1.StatusRequest
+	(*StatusResponse)(nil),              // 87: fleetwave.v1.StatusResponse
+	(*ServiceStatus)(nil),               // 88: fleetwave.v1.ServiceStatus
+	(*ServiceHealth)(nil),               // 89: fleetwave.v1.ServiceHealth
+	(*KeptPrograms)(nil),                // 90: fleetwave.v1.KeptPrograms
+	(*OldPrograms)(nil),                 // 91: fleetwave.v1.OldPrograms
+	(*SomeHosts)(nil),                   // 92: fleetwave.v1.SomeHosts
+	(*Absentees)(nil),                   // 93: fleetwave.v1.Absentees
+	(*Stragglers)(nil),                  // 94: fleetwave.v1.Stragglers
+	(*StageStatus)(nil),                 // 95: fleetwave.v1.StageStatus
+	(*GateStatus)(nil),                  // 96: fleetwave.v1.GateStatus
+	(*CanaryStatus)(nil),                // 97: fleetwave.v1.CanaryStatus
+	(*Shortage)(nil),                    // 98: fleetwave.v1.Shortage
+	(*OverdueHosts)(nil),                // 99: fleetwave.v1.OverdueHosts
+	(*Counts)(nil),                      // 100: fleetwave.v1.Counts
+	(*RegionStatus)(nil),                // 101: fleetwave.v1.RegionStatus
+	(*RackStatus)(nil),                  // 102: fleetwave.v1.RackStatus
+	(*Flow)(nil),                        // 103: fleetwave.v1.Flow
+	(*EnrolRequest)(nil),                // 104: fleetwave.v1.EnrolRequest
+	(*IntroduceRequest)(nil),            // 105: fleetwave.v1.IntroduceRequest
+	(*IntroduceResponse)(nil),           // 106: fleetwave.v1.IntroduceResponse
+	(*RenewRequest)(nil),                // 107: fleetwave.v1.RenewRequest
+	(*Credentials)(nil),                 // 108: fleetwave.v1.Credentials
+	(*LeaveRequest)(nil),                // 109: fleetwave.v1.LeaveRequest
+	(*GetRosterRequest)(nil),            // 110: fleetwave.v1.GetRosterRequest
+	(*ObserveCommitsRequest)(nil),       // 111: fleetwave.v1.ObserveCommitsRequest
+	(*ClaimCommitRequest)(nil),          // 112: fleetwave.v1.ClaimCommitRequest
+	(*Setback)(nil),                     // 113: fleetwave.v1.Setback
+	(*ClaimCommitResponse)(nil),         // 114: fleetwave.v1.ClaimCommitResponse
+	(*Change)(nil),                      // 115: fleetwave.v1.Change
+	(*ClaimRevertRequest)(nil),          // 116: fleetwave.v1.ClaimRevertRequest
+	(*RevertJob)(nil),                   // 117: fleetwave.v1.RevertJob
+	(*FinishRevertRequest)(nil),         // 118: fleetwave.v1.FinishRevertRequest
+	(*ExtendClaimRequest)(nil),          // 119: fleetwave.v1.ExtendClaimRequest
+	(*ExtendClaimResponse)(nil),         // 120: fleetwave.v1.ExtendClaimResponse
+	(*FinishCommitRequest)(nil),         // 121: fleetwave.v1.FinishCommitRequest
+	nil,                                 // 122: fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	nil,                                 // 123: fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	nil,                                 // 124: fleetwave.v1.DescribeResponse.StoresBehindEntry
+	nil,                                 // 125: fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	nil,                                 // 126: fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	nil,                                 // 127: fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	nil,                                 // 128: fleetwave.v1.DescribeResponse.BuildersLackEntry
+	nil,                                 // 129: fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	nil,                                 // 130: fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	nil,                                 // 131: fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	nil,                                 // 132: fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	nil,                                 // 133: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	(*Service)(nil),                     // 134: fleetwave.v1.Service
+	(*Stamp)(nil),                       // 135: fleetwave.v1.Stamp
+	(*Restart)(nil),                     // 136: fleetwave.v1.Restart
+	(*Release)(nil),                     // 137: fleetwave.v1.Release
+	(*Tryout)(nil),                      // 138: fleetwave.v1.Tryout
+	(*Selector)(nil),                    // 139: fleetwave.v1.Selector
+	(*Stage)(nil),                       // 140: fleetwave.v1.Stage
+	(*Tree)(nil),                        // 141: fleetwave.v1.Tree
+	(*Signed)(nil),                      // 142: fleetwave.v1.Signed
+	(*Node)(nil),                        // 143: fleetwave.v1.Node
+	(*Policy)(nil),                      // 144: fleetwave.v1.Policy
+	(*Rollout)(nil),                     // 145: fleetwave.v1.Rollout
+	(*Awaited)(nil),                     // 146: fleetwave.v1.Awaited
+	(*Commit)(nil),                      // 147: fleetwave.v1.Commit
+	(CommitState_Reason)(0),             // 148: fleetwave.v1.CommitState.Reason
+	(*CanaryRun)(nil),                   // 149: fleetwave.v1.CanaryRun
+	(Role)(0),                           // 150: fleetwave.v1.Role
+	(*Limits)(nil),                      // 151: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 152: fleetwave.v1.Incident
+	(*PinStatus)(nil),                   // 153: fleetwave.v1.PinStatus
+	(*Proposal)(nil),                    // 154: fleetwave.v1.Proposal
+	(*RestartRequest)(nil),              // 155: fleetwave.v1.RestartRequest
+	(*ListEndpointsRequest)(nil),        // 156: fleetwave.v1.ListEndpointsRequest
+	(*SetAccessRequest)(nil),            // 157: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 158: fleetwave.v1.GetAccessRequest
+	(*ListEventsRequest)(nil),           // 159: fleetwave.v1.ListEventsRequest
+	(*ListProvidersRequest)(nil),        // 160: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 161: fleetwave.v1.SignInRequest
+	(*TryoutReport)(nil),                // 162: fleetwave.v1.TryoutReport
+	(*Build)(nil),                       // 163: fleetwave.v1.Build
+	(*RollbackPreview)(nil),             // 164: fleetwave.v1.RollbackPreview
+	(*RestartResponse)(nil),             // 165: fleetwave.v1.RestartResponse
+	(*ListEndpointsResponse)(nil),       // 166: fleetwave.v1.ListEndpointsResponse
+	(*GetAccessResponse)(nil),           // 167: fleetwave.v1.GetAccessResponse
+	(*ListEventsResponse)(nil),          // 168: fleetwave.v1.ListEventsResponse
+	(*ListProvidersResponse)(nil),       // 169: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
-	132, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
+	134, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
 	22,  // 1: fleetwave.v1.ApplyServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
 	22,  // 2: fleetwave.v1.SetSecretResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	133, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
+	135, // 3: fleetwave.v1.Secret.set:type_name -> fleetwave.v1.Stamp
 	11,  // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
-	120, // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
-	132, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
+	122, // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
+	134, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
 	21,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
-	134, // 8: fleetwave.v1.GetServiceResponse.restart:type_name -> fleetwave.v1.Restart
+	136, // 8: fleetwave.v1.GetServiceResponse.restart:type_name -> fleetwave.v1.Restart
 	22,  // 9: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	93,  // 10: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
+	95,  // 10: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
 	20,  // 11: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
-	113, // 12: fleetwave.v1.GetServiceResponse.held:type_name -> fleetwave.v1.Change
-	135, // 13: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
-	51,  // 14: fleetwave.v1.GetServiceResponse.hotfixes:type_name -> fleetwave.v1.Hotfix
-	51,  // 15: fleetwave.v1.GetServiceResponse.hotfix_for_builders:type_name -> fleetwave.v1.Hotfix
-	136, // 16: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	135, // 17: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	135, // 18: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	135, // 19: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	137, // 20: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
-	19,  // 21: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	138, // 22: fleetwave.v1.RegisterBuildRequest.tree:type_name -> fleetwave.v1.Tree
-	139, // 23: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	140, // 24: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	141, // 25: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
-	142, // 26: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
-	38,  // 27: fleetwave.v1.FindTargetRequest.rollback:type_name -> fleetwave.v1.RollbackRequest
-	41,  // 28: fleetwave.v1.FindTargetRequest.steer:type_name -> fleetwave.v1.SteerRequest
-	39,  // 29: fleetwave.v1.FindTargetRequest.approve:type_name -> fleetwave.v1.ApproveRequest
-	17,  // 30: fleetwave.v1.FindTargetRequest.thaw:type_name -> fleetwave.v1.ServiceOrder
-	40,  // 31: fleetwave.v1.FindTargetRequest.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	37,  // 32: fleetwave.v1.FindTargetResponse.target:type_name -> fleetwave.v1.OrderTarget
-	1,   // 33: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	143, // 34: fleetwave.v1.GetCommitResponse.awaited:type_name -> fleetwave.v1.Awaited
-	144, // 35: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	43,  // 36: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	144, // 37: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
-	44,  // 38: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	90,  // 39: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
-	90,  // 40: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
-	145, // 41: fleetwave.v1.GetCommitResponse.reason:type_name -> fleetwave.v1.CommitState.Reason
-	96,  // 42: fleetwave.v1.GetCommitResponse.shortage:type_name -> fleetwave.v1.Shortage
-	136, // 43: fleetwave.v1.PinRequest.hosts:type_name -> fleetwave.v1.Selector
-	136, // 44: fleetwave.v1.UnpinRequest.hosts:type_name -> fleetwave.v1.Selector
-	133, // 45: fleetwave.v1.Hotfix.ordered:type_name -> fleetwave.v1.Stamp
-	144, // 46: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	55,  // 47: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
-	146, // 48: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
-	136, // 49: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	61,  // 50: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	140, // 51: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	62,  // 52: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
-	2,   // 53: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	121, // 54: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	136, // 55: fleetwave.v1.ChangeNodeRequest.hosts:type_name -> fleetwave.v1.Selector
-	147, // 56: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	136, // 57: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	148, // 58: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	71,  // 59: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	133, // 60: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	140, // 61: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	122, // 62: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
-	123, // 63: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	124, // 64: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	125, // 65: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	126, // 66: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
-	127, // 67: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	3,   // 68: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	140, // 69: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	139, // 70: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
-	86,  // 71: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	133, // 72: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	142, // 73: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	134, // 74: fleetwave.v1.ServiceStatus.restart:type_name -> fleetwave.v1.Restart
-	98,  // 75: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	99,  // 76: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	101, // 77: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	22,  // 78: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	97,  // 79: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	95,  // 80: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	144, // 81: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	144, // 82: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	149, // 83: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	93,  // 84: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	87,  // 85: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
-	90,  // 86: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
-	90,  // 87: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
-	90,  // 88: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
-	90,  // 89: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
-	144, // 90: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
-	96,  // 91: fleetwave.v1.ServiceStatus.shortage:type_name -> fleetwave.v1.Shortage
-	91,  // 92: fleetwave.v1.ServiceStatus.absentees:type_name -> fleetwave.v1.Absentees
-	92,  // 93: fleetwave.v1.ServiceStatus.stragglers:type_name -> fleetwave.v1.Stragglers
-	150, // 94: fleetwave.v1.ServiceStatus.pins:type_name -> fleetwave.v1.PinStatus
-	90,  // 95: fleetwave.v1.ServiceStatus.drained:type_name -> fleetwave.v1.SomeHosts
-	90,  // 96: fleetwave.v1.ServiceStatus.awaiting_drain:type_name -> fleetwave.v1.SomeHosts
-	90,  // 97: fleetwave.v1.ServiceStatus.needed_replicas:type_name -> fleetwave.v1.SomeHosts
-	90,  // 98: fleetwave.v1.ServiceStatus.drain_waits_for:type_name -> fleetwave.v1.SomeHosts
-	50,  // 99: fleetwave.v1.ServiceStatus.hotfixes:type_name -> fleetwave.v1.HotfixStatus
-	90,  // 100: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	90,  // 101: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	90,  // 102: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	89,  // 103: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
-	88,  // 104: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
-	90,  // 105: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
-	90,  // 106: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
-	90,  // 107: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
-	90,  // 108: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
-	90,  // 109: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
-	90,  // 110: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
-	136, // 111: fleetwave.v1.Absentees.selector:type_name -> fleetwave.v1.Selector
-	90,  // 112: fleetwave.v1.Stragglers.hosts:type_name -> fleetwave.v1.SomeHosts
-	0,   // 113: fleetwave.v1.Stragglers.bottleneck:type_name -> fleetwave.v1.Bottleneck
-	94,  // 114: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	133, // 115: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	146, // 116: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	98,  // 117: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	101, // 118: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	100, // 119: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	98,  // 120: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	0,   // 121: fleetwave.v1.Flow.waits_for:type_name -> fleetwave.v1.Bottleneck
-	140, // 122: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	139, // 123: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	144, // 124: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	128, // 125: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	129, // 126: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	130, // 127: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	131, // 128: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	132, // 129: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	144, // 130: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	113, // 131: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	113, // 132: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	138, // 133: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
-	110, // 134: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	132, // 135: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	113, // 136: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	151, // 137: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	151, // 138: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	111, // 139: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	111, // 140: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	5,   // 141: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	17,  // 142: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	18,  // 143: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	23,  // 144: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	17,  // 145: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	17,  // 146: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	9,   // 147: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	12,  // 148: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	14,  // 149: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	25,  // 150: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	28,  // 151: fleetwave.v1.Control.GetStoresToAvoid:input_type -> fleetwave.v1.GetStoresToAvoidRequest
-	30,  // 152: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	31,  // 153: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	32,  // 154: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	33,  // 155: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	35,  // 156: fleetwave.v1.Control.FindTarget:input_type -> fleetwave.v1.FindTargetRequest
-	38,  // 157: fleetwave.v1.Control.PreviewRollback:input_type -> fleetwave.v1.RollbackRequest
-	38,  // 158: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	40,  // 159: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	41,  // 160: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	152, // 161: fleetwave.v1.Control.Restart:input_type -> fleetwave.v1.RestartRequest
-	39,  // 162: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	42,  // 163: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	54,  // 164: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	57,  // 165: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	53,  // 166: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	46,  // 167: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
-	46,  // 168: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
-	46,  // 169: fleetwave.v1.Control.AcceptTip:input_type -> fleetwave.v1.CommitOrder
-	47,  // 170: fleetwave.v1.Control.Pin:input_type -> fleetwave.v1.PinRequest
-	48,  // 171: fleetwave.v1.Control.Unpin:input_type -> fleetwave.v1.UnpinRequest
-	49,  // 172: fleetwave.v1.Control.Hotfix:input_type -> fleetwave.v1.HotfixRequest
-	45,  // 173: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	59,  // 174: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	153, // 175: fleetwave.v1.Control.ListEndpoints:input_type -> fleetwave.v1.ListEndpointsRequest
-	63,  // 176: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	65,  // 177: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	64,  // 178: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	154, // 179: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	155, // 180: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	68,  // 181: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	67,  // 182: fleetwave.v1.Control.FinishUpgrade:input_type -> fleetwave.v1.FinishUpgradeRequest
-	69,  // 183: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	156, // 184: fleetwave.v1.Control.ListEvents:input_type -> fleetwave.v1.ListEventsRequest
-	7,   // 185: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
-	75,  // 186: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	77,  // 187: fleetwave.v1.Control.HandOver:input_type -> fleetwave.v1.HandOverRequest
-	78,  // 188: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	76,  // 189: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	76,  // 190: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	80,  // 191: fleetwave.v1.Control.SetRecoveryKey:input_type -> fleetwave.v1.SetRecoveryKeyRequest
-	72,  // 192: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	74,  // 193: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	79,  // 194: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	81,  // 195: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
-	83,  // 196: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	84,  // 197: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	84,  // 198: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	102, // 199: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	157, // 200: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	158, // 201: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	105, // 202: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	108, // 203: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	15,  // 204: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	107, // 205: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	103, // 206: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
-	109, // 207: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	110, // 208: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	117, // 209: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	119, // 210: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	114, // 211: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	116, // 212: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	52,  // 213: fleetwave.v1.Building.ReportHotfix:input_type -> fleetwave.v1.HotfixReport
-	6,   // 214: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	4,   // 215: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	19,  // 216: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	24,  // 217: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	4,   // 218: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	4,   // 219: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	10,  // 220: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	13,  // 221: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	4,   // 222: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	26,  // 223: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	29,  // 224: fleetwave.v1.Control.GetStoresToAvoid:output_type -> fleetwave.v1.GetStoresToAvoidResponse
-	159, // 225: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	142, // 226: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	142, // 227: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	34,  // 228: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	36,  // 229: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
-	160, // 230: fleetwave.v1.Control.PreviewRollback:output_type -> fleetwave.v1.RollbackPreview
-	142, // 231: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	4,   // 232: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	142, // 233: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	161, // 234: fleetwave.v1.Control.Restart:output_type -> fleetwave.v1.RestartResponse
-	142, // 235: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	43,  // 236: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	56,  // 237: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	58,  // 238: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	4,   // 239: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	4,   // 240: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
-	4,   // 241: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
-	4,   // 242: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
-	4,   // 243: fleetwave.v1.Control.Pin:output_type -> fleetwave.v1.Done
-	4,   // 244: fleetwave.v1.Control.Unpin:output_type -> fleetwave.v1.Done
-	4,   // 245: fleetwave.v1.Control.Hotfix:output_type -> fleetwave.v1.Done
-	4,   // 246: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	60,  // 247: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	162, // 248: fleetwave.v1.Control.ListEndpoints:output_type -> fleetwave.v1.ListEndpointsResponse
-	140, // 249: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	66,  // 250: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	4,   // 251: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	4,   // 252: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	163, // 253: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	4,   // 254: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	4,   // 255: fleetwave.v1.Control.FinishUpgrade:output_type -> fleetwave.v1.Done
-	70,  // 256: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	164, // 257: fleetwave.v1.Control.ListEvents:output_type -> fleetwave.v1.ListEventsResponse
-	8,   // 258: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
-	4,   // 259: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	4,   // 260: fleetwave.v1.Control.HandOver:output_type -> fleetwave.v1.Done
-	79,  // 261: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	4,   // 262: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	4,   // 263: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	4,   // 264: fleetwave.v1.Control.SetRecoveryKey:output_type -> fleetwave.v1.Done
-	73,  // 265: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	4,   // 266: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	82,  // 267: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	19,  // 268: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
-	4,   // 269: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	85,  // 270: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	85,  // 271: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	106, // 272: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	165, // 273: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	106, // 274: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	106, // 275: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	139, // 276: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	16,  // 277: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	4,   // 278: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	104, // 279: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
-	4,   // 280: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	112, // 281: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	118, // 282: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	4,   // 283: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	115, // 284: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	4,   // 285: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	4,   // 286: fleetwave.v1.Building.ReportHotfix:output_type -> fleetwave.v1.Done
-	214, // [214:287] is the sub-list for method output_type
-	141, // [141:214] is the sub-list for method input_type
-	141, // [141:141] is the sub-list for extension type_name
-	141, // [141:141] is the sub-list for extension extendee
-	0,   // [0:141] is the sub-list for field type_name
+	115, // 12: fleetwave.v1.GetServiceResponse.held:type_name -> fleetwave.v1.Change
+	137, // 13: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
+	53,  // 14: fleetwave.v1.GetServiceResponse.hotfixes:type_name -> fleetwave.v1.Hotfix
+	53,  // 15: fleetwave.v1.GetServiceResponse.hotfix_for_builders:type_name -> fleetwave.v1.Hotfix
+	138, // 16: fleetwave.v1.GetServiceResponse.tryouts:type_name -> fleetwave.v1.Tryout
+	138, // 17: fleetwave.v1.GetServiceResponse.tryouts_to_build:type_name -> fleetwave.v1.Tryout
+	139, // 18: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	137, // 19: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	137, // 20: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	137, // 21: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	140, // 22: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	19,  // 23: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
+	141, // 24: fleetwave.v1.RegisterBuildRequest.tree:type_name -> fleetwave.v1.Tree
+	142, // 25: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	143, // 26: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	144, // 27: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
+	145, // 28: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	38,  // 29: fleetwave.v1.FindTargetRequest.rollback:type_name -> fleetwave.v1.RollbackRequest
+	41,  // 30: fleetwave.v1.FindTargetRequest.steer:type_name -> fleetwave.v1.SteerRequest
+	39,  // 31: fleetwave.v1.FindTargetRequest.approve:type_name -> fleetwave.v1.ApproveRequest
+	17,  // 32: fleetwave.v1.FindTargetRequest.thaw:type_name -> fleetwave.v1.ServiceOrder
+	40,  // 33: fleetwave.v1.FindTargetRequest.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	37,  // 34: fleetwave.v1.FindTargetResponse.target:type_name -> fleetwave.v1.OrderTarget
+	1,   // 35: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
+	146, // 36: fleetwave.v1.GetCommitResponse.awaited:type_name -> fleetwave.v1.Awaited
+	147, // 37: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	43,  // 38: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
+	147, // 39: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	44,  // 40: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
+	92,  // 41: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
+	92,  // 42: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
+	148, // 43: fleetwave.v1.GetCommitResponse.reason:type_name -> fleetwave.v1.CommitState.Reason
+	98,  // 44: fleetwave.v1.GetCommitResponse.shortage:type_name -> fleetwave.v1.Shortage
+	138, // 45: fleetwave.v1.GetCommitResponse.tryout:type_name -> fleetwave.v1.Tryout
+	139, // 46: fleetwave.v1.PinRequest.hosts:type_name -> fleetwave.v1.Selector
+	139, // 47: fleetwave.v1.TryRequest.among:type_name -> fleetwave.v1.Selector
+	139, // 48: fleetwave.v1.UnpinRequest.hosts:type_name -> fleetwave.v1.Selector
+	135, // 49: fleetwave.v1.Hotfix.ordered:type_name -> fleetwave.v1.Stamp
+	147, // 50: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	57,  // 51: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
+	149, // 52: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	139, // 53: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	63,  // 54: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	143, // 55: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	64,  // 56: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	2,   // 57: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
+	123, // 58: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	139, // 59: fleetwave.v1.ChangeNodeRequest.hosts:type_name -> fleetwave.v1.Selector
+	150, // 60: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	139, // 61: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	151, // 62: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	73,  // 63: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	135, // 64: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	143, // 65: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	124, // 66: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
+	125, // 67: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	126, // 68: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	127, // 69: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	128, // 70: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
+	129, // 71: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	3,   // 72: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	143, // 73: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	142, // 74: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
+	88,  // 75: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	135, // 76: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	145, // 77: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	136, // 78: fleetwave.v1.ServiceStatus.restart:type_name -> fleetwave.v1.Restart
+	100, // 79: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	101, // 80: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	103, // 81: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	22,  // 82: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	99,  // 83: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	97,  // 84: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	147, // 85: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	147, // 86: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	152, // 87: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	95,  // 88: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	89,  // 89: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
+	92,  // 90: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
+	92,  // 91: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
+	92,  // 92: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
+	92,  // 93: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
+	147, // 94: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
+	98,  // 95: fleetwave.v1.ServiceStatus.shortage:type_name -> fleetwave.v1.Shortage
+	93,  // 96: fleetwave.v1.ServiceStatus.absentees:type_name -> fleetwave.v1.Absentees
+	94,  // 97: fleetwave.v1.ServiceStatus.stragglers:type_name -> fleetwave.v1.Stragglers
+	153, // 98: fleetwave.v1.ServiceStatus.pins:type_name -> fleetwave.v1.PinStatus
+	92,  // 99: fleetwave.v1.ServiceStatus.drained:type_name -> fleetwave.v1.SomeHosts
+	92,  // 100: fleetwave.v1.ServiceStatus.awaiting_drain:type_name -> fleetwave.v1.SomeHosts
+	92,  // 101: fleetwave.v1.ServiceStatus.needed_replicas:type_name -> fleetwave.v1.SomeHosts
+	92,  // 102: fleetwave.v1.ServiceStatus.drain_waits_for:type_name -> fleetwave.v1.SomeHosts
+	52,  // 103: fleetwave.v1.ServiceStatus.hotfixes:type_name -> fleetwave.v1.HotfixStatus
+	138, // 104: fleetwave.v1.ServiceStatus.tryouts:type_name -> fleetwave.v1.Tryout
+	92,  // 105: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	92,  // 106: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	92,  // 107: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	91,  // 108: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
+	90,  // 109: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
+	92,  // 110: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
+	92,  // 111: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
+	92,  // 112: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
+	92,  // 113: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
+	92,  // 114: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
+	92,  // 115: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
+	139, // 116: fleetwave.v1.Absentees.selector:type_name -> fleetwave.v1.Selector
+	92,  // 117: fleetwave.v1.Stragglers.hosts:type_name -> fleetwave.v1.SomeHosts
+	0,   // 118: fleetwave.v1.Stragglers.bottleneck:type_name -> fleetwave.v1.Bottleneck
+	96,  // 119: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	135, // 120: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	149, // 121: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	100, // 122: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	103, // 123: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	102, // 124: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	100, // 125: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	0,   // 126: fleetwave.v1.Flow.waits_for:type_name -> fleetwave.v1.Bottleneck
+	143, // 127: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	142, // 128: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	147, // 129: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	130, // 130: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	131, // 131: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	132, // 132: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	133, // 133: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	134, // 134: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	147, // 135: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	115, // 136: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	115, // 137: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	141, // 138: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
+	112, // 139: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	134, // 140: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	115, // 141: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	154, // 142: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	154, // 143: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	113, // 144: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	113, // 145: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	5,   // 146: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	17,  // 147: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	18,  // 148: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	23,  // 149: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	17,  // 150: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	17,  // 151: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	9,   // 152: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	12,  // 153: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	14,  // 154: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	25,  // 155: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	28,  // 156: fleetwave.v1.Control.GetStoresToAvoid:input_type -> fleetwave.v1.GetStoresToAvoidRequest
+	30,  // 157: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	31,  // 158: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	32,  // 159: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	33,  // 160: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	35,  // 161: fleetwave.v1.Control.FindTarget:input_type -> fleetwave.v1.FindTargetRequest
+	38,  // 162: fleetwave.v1.Control.PreviewRollback:input_type -> fleetwave.v1.RollbackRequest
+	38,  // 163: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	40,  // 164: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	41,  // 165: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	155, // 166: fleetwave.v1.Control.Restart:input_type -> fleetwave.v1.RestartRequest
+	39,  // 167: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	42,  // 168: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	56,  // 169: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	59,  // 170: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	55,  // 171: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	46,  // 172: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
+	46,  // 173: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
+	46,  // 174: fleetwave.v1.Control.AcceptTip:input_type -> fleetwave.v1.CommitOrder
+	47,  // 175: fleetwave.v1.Control.Pin:input_type -> fleetwave.v1.PinRequest
+	50,  // 176: fleetwave.v1.Control.Unpin:input_type -> fleetwave.v1.UnpinRequest
+	48,  // 177: fleetwave.v1.Control.Try:input_type -> fleetwave.v1.TryRequest
+	51,  // 178: fleetwave.v1.Control.Hotfix:input_type -> fleetwave.v1.HotfixRequest
+	45,  // 179: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	61,  // 180: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	156, // 181: fleetwave.v1.Control.ListEndpoints:input_type -> fleetwave.v1.ListEndpointsRequest
+	65,  // 182: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	67,  // 183: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	66,  // 184: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	157, // 185: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	158, // 186: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	70,  // 187: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	69,  // 188: fleetwave.v1.Control.FinishUpgrade:input_type -> fleetwave.v1.FinishUpgradeRequest
+	71,  // 189: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	159, // 190: fleetwave.v1.Control.ListEvents:input_type -> fleetwave.v1.ListEventsRequest
+	7,   // 191: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
+	77,  // 192: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	79,  // 193: fleetwave.v1.Control.HandOver:input_type -> fleetwave.v1.HandOverRequest
+	80,  // 194: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	78,  // 195: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	78,  // 196: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	82,  // 197: fleetwave.v1.Control.SetRecoveryKey:input_type -> fleetwave.v1.SetRecoveryKeyRequest
+	74,  // 198: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	76,  // 199: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	81,  // 200: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	83,  // 201: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
+	85,  // 202: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	86,  // 203: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	86,  // 204: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	104, // 205: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	160, // 206: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	161, // 207: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	107, // 208: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	110, // 209: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	15,  // 210: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	109, // 211: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	105, // 212: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
+	111, // 213: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	112, // 214: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	119, // 215: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	121, // 216: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	116, // 217: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	118, // 218: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	162, // 219: fleetwave.v1.Building.ReportTryout:input_type -> fleetwave.v1.TryoutReport
+	54,  // 220: fleetwave.v1.Building.ReportHotfix:input_type -> fleetwave.v1.HotfixReport
+	6,   // 221: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	4,   // 222: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	19,  // 223: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	24,  // 224: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	4,   // 225: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	4,   // 226: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	10,  // 227: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	13,  // 228: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	4,   // 229: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	26,  // 230: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	29,  // 231: fleetwave.v1.Control.GetStoresToAvoid:output_type -> fleetwave.v1.GetStoresToAvoidResponse
+	163, // 232: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	145, // 233: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	145, // 234: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	34,  // 235: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	36,  // 236: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
+	164, // 237: fleetwave.v1.Control.PreviewRollback:output_type -> fleetwave.v1.RollbackPreview
+	145, // 238: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	4,   // 239: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	145, // 240: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	165, // 241: fleetwave.v1.Control.Restart:output_type -> fleetwave.v1.RestartResponse
+	145, // 242: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	43,  // 243: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	58,  // 244: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	60,  // 245: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	4,   // 246: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	4,   // 247: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
+	4,   // 248: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
+	4,   // 249: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
+	4,   // 250: fleetwave.v1.Control.Pin:output_type -> fleetwave.v1.Done
+	4,   // 251: fleetwave.v1.Control.Unpin:output_type -> fleetwave.v1.Done
+	49,  // 252: fleetwave.v1.Control.Try:output_type -> fleetwave.v1.TryResponse
+	4,   // 253: fleetwave.v1.Control.Hotfix:output_type -> fleetwave.v1.Done
+	4,   // 254: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	62,  // 255: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	166, // 256: fleetwave.v1.Control.ListEndpoints:output_type -> fleetwave.v1.ListEndpointsResponse
+	143, // 257: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	68,  // 258: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	4,   // 259: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	4,   // 260: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	167, // 261: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	4,   // 262: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	4,   // 263: fleetwave.v1.Control.FinishUpgrade:output_type -> fleetwave.v1.Done
+	72,  // 264: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	168, // 265: fleetwave.v1.Control.ListEvents:output_type -> fleetwave.v1.ListEventsResponse
+	8,   // 266: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
+	4,   // 267: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	4,   // 268: fleetwave.v1.Control.HandOver:output_type -> fleetwave.v1.Done
+	81,  // 269: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	4,   // 270: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	4,   // 271: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	4,   // 272: fleetwave.v1.Control.SetRecoveryKey:output_type -> fleetwave.v1.Done
+	75,  // 273: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	4,   // 274: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	84,  // 275: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	19,  // 276: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
+	4,   // 277: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	87,  // 278: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	87,  // 279: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	108, // 280: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	169, // 281: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	108, // 282: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	108, // 283: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	142, // 284: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	16,  // 285: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	4,   // 286: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	106, // 287: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
+	4,   // 288: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	114, // 289: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	120, // 290: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	4,   // 291: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	117, // 292: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	4,   // 293: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	4,   // 294: fleetwave.v1.Building.ReportTryout:output_type -> fleetwave.v1.Done
+	4,   // 295: fleetwave.v1.Building.ReportHotfix:output_type -> fleetwave.v1.Done
+	221, // [221:296] is the sub-list for method output_type
+	146, // [146:221] is the sub-list for method input_type
+	146, // [146:146] is the sub-list for extension type_name
+	146, // [146:146] is the sub-list for extension extendee
+	0,   // [0:146] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -11771,6 +12008,7 @@ func file_control_proto_init() {
 	file_shards_proto_init()
 	file_events_proto_init()
 	file_fleet_proto_init()
+	file_tryout_proto_init()
 	file_restart_proto_init()
 	file_control_proto_msgTypes[1].OneofWrappers = []any{}
 	file_control_proto_msgTypes[15].OneofWrappers = []any{}
@@ -11781,14 +12019,14 @@ func file_control_proto_init() {
 		(*FindTargetRequest_Thaw)(nil),
 		(*FindTargetRequest_LiftBar)(nil),
 	}
-	file_control_proto_msgTypes[106].OneofWrappers = []any{}
+	file_control_proto_msgTypes[108].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   128,
+			NumMessages:   130,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -1981,6 +1981,8 @@ type Service struct {
 	StartFirstStated bool `protobuf:"varint,620,opt,name=start_first_stated,json=startFirstStated,proto3" json:"start_first_stated,omitempty"`
 	// The file says that run.drain is forever. A file for a program with data needs this, or a time.
 	DrainsForever bool `protobuf:"varint,8100,opt,name=drains_forever,json=drainsForever,proto3" json:"drains_forever,omitempty"`
+	// Absent if only admins may try unmerged code, and only without secrets.
+	Try           *TryPolicy `protobuf:"bytes,10300,opt,name=try,proto3" json:"try,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2083,6 +2085,13 @@ func (x *Service) GetDrainsForever() bool {
 		return x.DrainsForever
 	}
 	return false
+}
+
+func (x *Service) GetTry() *TryPolicy {
+	if x != nil {
+		return x.Try
+	}
+	return nil
 }
 
 // A part of a service's hosts that has rollouts of its own. It takes only releases that have succeeded in the stage before
@@ -5243,7 +5252,9 @@ type Rollout struct {
 	// After a verdict: the hosts that failed had joined in the open wave, so nothing suggests a fault that outlasts a bake.
 	FailedWithinAWave bool `protobuf:"varint,6300,opt,name=failed_within_a_wave,json=failedWithinAWave,proto3" json:"failed_within_a_wave,omitempty"`
 	// Absent once the rollout has ended.
-	HostNotes     *HostNotes `protobuf:"bytes,9300,opt,name=host_notes,json=hostNotes,proto3" json:"host_notes,omitempty"`
+	HostNotes *HostNotes `protobuf:"bytes,9300,opt,name=host_notes,json=hostNotes,proto3" json:"host_notes,omitempty"`
+	// Set for the rollout of a tryout, which reaches only a few hosts and makes no release stable.
+	TryoutOf      string `protobuf:"bytes,10300,opt,name=tryout_of,json=tryoutOf,proto3" json:"tryout_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5515,6 +5526,13 @@ func (x *Rollout) GetHostNotes() *HostNotes {
 		return x.HostNotes
 	}
 	return nil
+}
+
+func (x *Rollout) GetTryoutOf() string {
+	if x != nil {
+		return x.TryoutOf
+	}
+	return ""
 }
 
 // What a running rollout records about its hosts, because a new leader could not learn it from their reports.
@@ -5989,7 +6007,9 @@ type Notification struct {
 	// For webhooks.dropped, which also sets service: how many this receiver has missed at this point.
 	Dropped uint32 `protobuf:"varint,580,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	// For hosts.pinned, hosts.unpinned and pin.overridden, which also set service.
-	Pin           *PinStatus `protobuf:"bytes,9800,opt,name=pin,proto3" json:"pin,omitempty"`
+	Pin *PinStatus `protobuf:"bytes,9800,opt,name=pin,proto3" json:"pin,omitempty"`
+	// For tryout.started, tryout.passed, tryout.failed and tryout.stopped, which also set service.
+	Tryout        *Tryout `protobuf:"bytes,10300,opt,name=tryout,proto3" json:"tryout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6083,6 +6103,13 @@ func (x *Notification) GetDropped() uint32 {
 func (x *Notification) GetPin() *PinStatus {
 	if x != nil {
 		return x.Pin
+	}
+	return nil
+}
+
+func (x *Notification) GetTryout() *Tryout {
+	if x != nil {
+		return x.Tryout
 	}
 	return nil
 }
@@ -7979,7 +8006,7 @@ var File_fleet_proto protoreflect.FileDescriptor
 
 const file_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\vfleet.proto\x12\ffleetwave.v1\x1a\vafter.proto\x1a\x11commitstate.proto\x1a\fshards.proto\"P\n" +
+	"\vfleet.proto\x12\ffleetwave.v1\x1a\vafter.proto\x1a\x11commitstate.proto\x1a\ftryout.proto\x1a\fshards.proto\"P\n" +
 	"\x06Signed\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x14\n" +
@@ -8073,7 +8100,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bWanLimit\x12\x19\n" +
 	"\bregion_a\x18\x01 \x01(\tR\aregionA\x12\x19\n" +
 	"\bregion_b\x18\x02 \x01(\tR\aregionB\x12\x12\n" +
-	"\x04mbit\x18\x03 \x01(\x01R\x04mbit\"\x87\x03\n" +
+	"\x04mbit\x18\x03 \x01(\x01R\x04mbit\"\xb3\x03\n" +
 	"\aService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x15\n" +
 	"\x05after\x18\xe8R \x03(\tR\x05after\x12,\n" +
@@ -8084,7 +8111,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06notify\x18\x06 \x03(\tR\x06notify\x123\n" +
 	"\x06stages\x18\xaa\x01 \x03(\v2\x1a.fleetwave.v1.RolloutStageR\x06stages\x12-\n" +
 	"\x12start_first_stated\x18\xec\x04 \x01(\bR\x10startFirstStated\x12&\n" +
-	"\x0edrains_forever\x18\xa4? \x01(\bR\rdrainsForever\"\xb3\x01\n" +
+	"\x0edrains_forever\x18\xa4? \x01(\bR\rdrainsForever\x12*\n" +
+	"\x03try\x18\xbcP \x01(\v2\x17.fleetwave.v1.TryPolicyR\x03try\"\xb3\x01\n" +
 	"\fRolloutStage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\x05hosts\x18\x02 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12\x17\n" +
@@ -8474,7 +8502,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bfallback\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\bfallback\"=\n" +
 	"\vPermitScope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
-	"\arelease\x18\x02 \x01(\tR\arelease\"\x81\n" +
+	"\arelease\x18\x02 \x01(\tR\arelease\"\x9f\n" +
 	"\n" +
 	"\aRollout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
@@ -8518,7 +8546,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0eexcluded_hosts\x18\xd4/ \x01(\fR\rexcludedHosts\x120\n" +
 	"\x14failed_within_a_wave\x18\x9c1 \x01(\bR\x11failedWithinAWave\x127\n" +
 	"\n" +
-	"host_notes\x18\xd4H \x01(\v2\x17.fleetwave.v1.HostNotesR\thostNotes\"\x8c\x01\n" +
+	"host_notes\x18\xd4H \x01(\v2\x17.fleetwave.v1.HostNotesR\thostNotes\x12\x1c\n" +
+	"\ttryout_of\x18\xbcP \x01(\tR\btryoutOf\"\x8c\x01\n" +
 	"\tHostNotes\x12\x12\n" +
 	"\x04slow\x18\x01 \x01(\fR\x04slow\x12\x12\n" +
 	"\x04left\x18\x02 \x01(\fR\x04left\x12\x16\n" +
@@ -8564,7 +8593,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_PROGRAMS\x10\x01\x12\x0f\n" +
-	"\vKIND_BUILDS\x10\x02\"\xfe\x02\n" +
+	"\vKIND_BUILDS\x10\x02\"\xad\x03\n" +
 	"\fNotification\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12/\n" +
 	"\arollout\x18\x02 \x01(\v2\x15.fleetwave.v1.RolloutR\arollout\x12/\n" +
@@ -8575,7 +8604,8 @@ const file_fleet_proto_rawDesc = "" +
 	"land_again\x18\x16 \x03(\v2\x14.fleetwave.v1.CommitR\tlandAgain\x122\n" +
 	"\bincident\x18\x17 \x01(\v2\x16.fleetwave.v1.IncidentR\bincident\x12\x19\n" +
 	"\adropped\x18\xc4\x04 \x01(\rR\adropped\x12*\n" +
-	"\x03pin\x18\xc8L \x01(\v2\x17.fleetwave.v1.PinStatusR\x03pin\"\xfc\x01\n" +
+	"\x03pin\x18\xc8L \x01(\v2\x17.fleetwave.v1.PinStatusR\x03pin\x12-\n" +
+	"\x06tryout\x18\xbcP \x01(\v2\x14.fleetwave.v1.TryoutR\x06tryout\"\xfc\x01\n" +
 	"\tPinStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x16\n" +
@@ -8946,10 +8976,12 @@ var file_fleet_proto_goTypes = []any{
 	nil,                     // 90: fleetwave.v1.Goal.UnchangedSinceEntry
 	(*Round_Side)(nil),      // 91: fleetwave.v1.Round.Side
 	(*HostDrain)(nil),       // 92: fleetwave.v1.HostDrain
-	(*Advertise)(nil),       // 93: fleetwave.v1.Advertise
-	(*Deferral)(nil),        // 94: fleetwave.v1.Deferral
-	(*Awaited)(nil),         // 95: fleetwave.v1.Awaited
-	(*CommitState)(nil),     // 96: fleetwave.v1.CommitState
+	(*TryPolicy)(nil),       // 93: fleetwave.v1.TryPolicy
+	(*Advertise)(nil),       // 94: fleetwave.v1.Advertise
+	(*Deferral)(nil),        // 95: fleetwave.v1.Deferral
+	(*Tryout)(nil),          // 96: fleetwave.v1.Tryout
+	(*Awaited)(nil),         // 97: fleetwave.v1.Awaited
+	(*CommitState)(nil),     // 98: fleetwave.v1.CommitState
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,   // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
@@ -8973,147 +9005,149 @@ var file_fleet_proto_depIdxs = []int32{
 	40,  // 18: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
 	42,  // 19: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
 	30,  // 20: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
-	40,  // 21: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
-	31,  // 22: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
-	4,   // 23: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
-	33,  // 24: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
-	5,   // 25: fleetwave.v1.Source.submodules:type_name -> fleetwave.v1.Source.External
-	5,   // 26: fleetwave.v1.Source.lfs:type_name -> fleetwave.v1.Source.External
-	79,  // 27: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
-	80,  // 28: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
-	37,  // 29: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
-	6,   // 30: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
-	39,  // 31: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
-	7,   // 32: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
-	36,  // 33: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
-	8,   // 34: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
-	81,  // 35: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
-	9,   // 36: fleetwave.v1.Run.home:type_name -> fleetwave.v1.Run.Home
-	93,  // 37: fleetwave.v1.Run.advertise:type_name -> fleetwave.v1.Advertise
-	40,  // 38: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
-	82,  // 39: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
-	83,  // 40: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
-	84,  // 41: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
-	85,  // 42: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	50,  // 43: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
-	48,  // 44: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	46,  // 45: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
-	43,  // 46: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
-	43,  // 47: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
-	44,  // 48: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
-	45,  // 49: fleetwave.v1.Policy.ignore_slow:type_name -> fleetwave.v1.IgnoreSlow
-	86,  // 50: fleetwave.v1.Policy.max_unavailable_per:type_name -> fleetwave.v1.Policy.MaxUnavailablePerEntry
-	87,  // 51: fleetwave.v1.Policy.min_healthy:type_name -> fleetwave.v1.Policy.MinHealthyEntry
-	43,  // 52: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
-	43,  // 53: fleetwave.v1.IgnoreSlow.max:type_name -> fleetwave.v1.Amount
-	40,  // 54: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
-	43,  // 55: fleetwave.v1.Canaries.share:type_name -> fleetwave.v1.Amount
-	19,  // 56: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
-	19,  // 57: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
-	19,  // 58: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
-	10,  // 59: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	88,  // 60: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
-	89,  // 61: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
-	19,  // 62: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	19,  // 63: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	19,  // 64: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
-	19,  // 65: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
-	72,  // 66: fleetwave.v1.Build.trees:type_name -> fleetwave.v1.Tree
-	11,  // 67: fleetwave.v1.Build.readiness:type_name -> fleetwave.v1.Build.Readiness
-	34,  // 68: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	12,  // 69: fleetwave.v1.Stage.priority:type_name -> fleetwave.v1.Stage.Priority
-	40,  // 70: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	56,  // 71: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	52,  // 72: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	52,  // 73: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	90,  // 74: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	53,  // 75: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	34,  // 76: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
-	48,  // 77: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	55,  // 78: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
-	42,  // 79: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
-	94,  // 80: fleetwave.v1.Goal.deferral:type_name -> fleetwave.v1.Deferral
-	52,  // 81: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	52,  // 82: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	53,  // 83: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	57,  // 84: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	52,  // 85: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	52,  // 86: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	52,  // 87: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	52,  // 88: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	42,  // 89: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	19,  // 90: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	61,  // 91: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	62,  // 92: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	67,  // 93: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	60,  // 94: fleetwave.v1.Rollout.host_notes:type_name -> fleetwave.v1.HostNotes
-	19,  // 95: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	19,  // 96: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,   // 97: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,   // 98: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	19,  // 99: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	19,  // 100: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	66,  // 101: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	13,  // 102: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
-	19,  // 103: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
-	19,  // 104: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
-	59,  // 105: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	47,  // 106: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	71,  // 107: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	71,  // 108: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	63,  // 109: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
-	65,  // 110: fleetwave.v1.Notification.pin:type_name -> fleetwave.v1.PinStatus
-	19,  // 111: fleetwave.v1.PinStatus.since:type_name -> fleetwave.v1.Stamp
-	19,  // 112: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	19,  // 113: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	19,  // 114: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	69,  // 115: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
-	14,  // 116: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
-	19,  // 117: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
-	19,  // 118: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	19,  // 119: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	19,  // 120: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	68,  // 121: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	70,  // 122: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
-	71,  // 123: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	19,  // 124: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	47,  // 125: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	73,  // 126: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
-	75,  // 127: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
-	76,  // 128: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
-	95,  // 129: fleetwave.v1.Commit.awaited:type_name -> fleetwave.v1.Awaited
-	19,  // 130: fleetwave.v1.Commit.let_through:type_name -> fleetwave.v1.Stamp
-	70,  // 131: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
-	19,  // 132: fleetwave.v1.Commit.probe_excused:type_name -> fleetwave.v1.Stamp
-	96,  // 133: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
-	19,  // 134: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
-	19,  // 135: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
-	19,  // 136: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
-	74,  // 137: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
-	74,  // 138: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
-	74,  // 139: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
-	91,  // 140: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
-	91,  // 141: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
-	19,  // 142: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
-	19,  // 143: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
-	19,  // 144: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
-	15,  // 145: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
-	16,  // 146: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
-	17,  // 147: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
-	19,  // 148: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
-	0,   // 149: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	38,  // 150: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	35,  // 151: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	38,  // 152: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	41,  // 153: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	43,  // 154: fleetwave.v1.Policy.MaxUnavailablePerEntry.value:type_name -> fleetwave.v1.Amount
-	72,  // 155: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
-	10,  // 156: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	157, // [157:157] is the sub-list for method output_type
-	157, // [157:157] is the sub-list for method input_type
-	157, // [157:157] is the sub-list for extension type_name
-	157, // [157:157] is the sub-list for extension extendee
-	0,   // [0:157] is the sub-list for field type_name
+	93,  // 21: fleetwave.v1.Service.try:type_name -> fleetwave.v1.TryPolicy
+	40,  // 22: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
+	31,  // 23: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
+	4,   // 24: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
+	33,  // 25: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
+	5,   // 26: fleetwave.v1.Source.submodules:type_name -> fleetwave.v1.Source.External
+	5,   // 27: fleetwave.v1.Source.lfs:type_name -> fleetwave.v1.Source.External
+	79,  // 28: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	80,  // 29: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
+	37,  // 30: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
+	6,   // 31: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
+	39,  // 32: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
+	7,   // 33: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
+	36,  // 34: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
+	8,   // 35: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
+	81,  // 36: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
+	9,   // 37: fleetwave.v1.Run.home:type_name -> fleetwave.v1.Run.Home
+	94,  // 38: fleetwave.v1.Run.advertise:type_name -> fleetwave.v1.Advertise
+	40,  // 39: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
+	82,  // 40: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
+	83,  // 41: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
+	84,  // 42: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
+	85,  // 43: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	50,  // 44: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	48,  // 45: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	46,  // 46: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
+	43,  // 47: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
+	43,  // 48: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
+	44,  // 49: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
+	45,  // 50: fleetwave.v1.Policy.ignore_slow:type_name -> fleetwave.v1.IgnoreSlow
+	86,  // 51: fleetwave.v1.Policy.max_unavailable_per:type_name -> fleetwave.v1.Policy.MaxUnavailablePerEntry
+	87,  // 52: fleetwave.v1.Policy.min_healthy:type_name -> fleetwave.v1.Policy.MinHealthyEntry
+	43,  // 53: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
+	43,  // 54: fleetwave.v1.IgnoreSlow.max:type_name -> fleetwave.v1.Amount
+	40,  // 55: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
+	43,  // 56: fleetwave.v1.Canaries.share:type_name -> fleetwave.v1.Amount
+	19,  // 57: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
+	19,  // 58: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
+	19,  // 59: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
+	10,  // 60: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	88,  // 61: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
+	89,  // 62: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
+	19,  // 63: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	19,  // 64: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	19,  // 65: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
+	19,  // 66: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
+	72,  // 67: fleetwave.v1.Build.trees:type_name -> fleetwave.v1.Tree
+	11,  // 68: fleetwave.v1.Build.readiness:type_name -> fleetwave.v1.Build.Readiness
+	34,  // 69: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	12,  // 70: fleetwave.v1.Stage.priority:type_name -> fleetwave.v1.Stage.Priority
+	40,  // 71: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	56,  // 72: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	52,  // 73: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	52,  // 74: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	90,  // 75: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	53,  // 76: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	34,  // 77: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
+	48,  // 78: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	55,  // 79: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
+	42,  // 80: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
+	95,  // 81: fleetwave.v1.Goal.deferral:type_name -> fleetwave.v1.Deferral
+	52,  // 82: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	52,  // 83: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	53,  // 84: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	57,  // 85: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	52,  // 86: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	52,  // 87: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	52,  // 88: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	52,  // 89: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	42,  // 90: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	19,  // 91: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	61,  // 92: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	62,  // 93: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	67,  // 94: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	60,  // 95: fleetwave.v1.Rollout.host_notes:type_name -> fleetwave.v1.HostNotes
+	19,  // 96: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	19,  // 97: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,   // 98: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,   // 99: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	19,  // 100: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	19,  // 101: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	66,  // 102: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	13,  // 103: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
+	19,  // 104: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
+	19,  // 105: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
+	59,  // 106: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	47,  // 107: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	71,  // 108: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	71,  // 109: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	63,  // 110: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
+	65,  // 111: fleetwave.v1.Notification.pin:type_name -> fleetwave.v1.PinStatus
+	96,  // 112: fleetwave.v1.Notification.tryout:type_name -> fleetwave.v1.Tryout
+	19,  // 113: fleetwave.v1.PinStatus.since:type_name -> fleetwave.v1.Stamp
+	19,  // 114: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	19,  // 115: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	19,  // 116: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	69,  // 117: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
+	14,  // 118: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
+	19,  // 119: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	19,  // 120: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	19,  // 121: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	19,  // 122: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	68,  // 123: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	70,  // 124: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	71,  // 125: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	19,  // 126: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	47,  // 127: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	73,  // 128: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
+	75,  // 129: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
+	76,  // 130: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
+	97,  // 131: fleetwave.v1.Commit.awaited:type_name -> fleetwave.v1.Awaited
+	19,  // 132: fleetwave.v1.Commit.let_through:type_name -> fleetwave.v1.Stamp
+	70,  // 133: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
+	19,  // 134: fleetwave.v1.Commit.probe_excused:type_name -> fleetwave.v1.Stamp
+	98,  // 135: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
+	19,  // 136: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
+	19,  // 137: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
+	19,  // 138: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
+	74,  // 139: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
+	74,  // 140: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
+	74,  // 141: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
+	91,  // 142: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
+	91,  // 143: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
+	19,  // 144: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
+	19,  // 145: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
+	19,  // 146: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
+	15,  // 147: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
+	16,  // 148: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
+	17,  // 149: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
+	19,  // 150: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
+	0,   // 151: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	38,  // 152: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	35,  // 153: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	38,  // 154: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	41,  // 155: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	43,  // 156: fleetwave.v1.Policy.MaxUnavailablePerEntry.value:type_name -> fleetwave.v1.Amount
+	72,  // 157: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
+	10,  // 158: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	159, // [159:159] is the sub-list for method output_type
+	159, // [159:159] is the sub-list for method input_type
+	159, // [159:159] is the sub-list for extension type_name
+	159, // [159:159] is the sub-list for extension extendee
+	0,   // [0:159] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -9123,6 +9157,7 @@ func file_fleet_proto_init() {
 	}
 	file_after_proto_init()
 	file_commitstate_proto_init()
+	file_tryout_proto_init()
 	file_shards_proto_init()
 	file_fleet_proto_msgTypes[14].OneofWrappers = []any{}
 	file_fleet_proto_msgTypes[32].OneofWrappers = []any{}

@@ -130,6 +130,8 @@ type Command struct {
 	DurableIndex uint64 `protobuf:"varint,740,opt,name=durable_index,json=durableIndex,proto3" json:"durable_index,omitempty"`
 	// With let_switch: those of its hosts that are down, if shards keep replicas. They are deferred, in case the old program comes back first.
 	DeferToo []byte `protobuf:"bytes,10502,opt,name=defer_too,json=deferToo,proto3" json:"defer_too,omitempty"`
+	// The id of the tryout that one of the leader's commands is about. Without it, a command is about the service's own track.
+	Tryout string `protobuf:"bytes,10300,opt,name=tryout,proto3" json:"tryout,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_BeginTerm
@@ -176,6 +178,11 @@ type Command struct {
 	//	*Command_EndLingering
 	//	*Command_Pin
 	//	*Command_Unpin
+	//	*Command_Try
+	//	*Command_ReportTryout
+	//	*Command_PlaceTryout
+	//	*Command_StartTryout
+	//	*Command_DropTryout
 	//	*Command_Hotfix
 	//	*Command_ReportHotfix
 	//	*Command_StartHotfix
@@ -449,6 +456,13 @@ func (x *Command) GetDeferToo() []byte {
 		return x.DeferToo
 	}
 	return nil
+}
+
+func (x *Command) GetTryout() string {
+	if x != nil {
+		return x.Tryout
+	}
+	return ""
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -852,6 +866,51 @@ func (x *Command) GetUnpin() *UnpinRequest {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetTry() *TryRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Try); ok {
+			return x.Try
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReportTryout() *TryoutReport {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ReportTryout); ok {
+			return x.ReportTryout
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetPlaceTryout() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_PlaceTryout); ok {
+			return x.PlaceTryout
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetStartTryout() *Done {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_StartTryout); ok {
+			return x.StartTryout
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDropTryout() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_DropTryout); ok {
+			return x.DropTryout
+		}
+	}
+	return ""
 }
 
 func (x *Command) GetHotfix() *HotfixRequest {
@@ -1404,6 +1463,27 @@ type Command_Unpin struct {
 	Unpin *UnpinRequest `protobuf:"bytes,9801,opt,name=unpin,proto3,oneof"`
 }
 
+type Command_Try struct {
+	Try *TryRequest `protobuf:"bytes,10301,opt,name=try,proto3,oneof"`
+}
+
+type Command_ReportTryout struct {
+	ReportTryout *TryoutReport `protobuf:"bytes,10302,opt,name=report_tryout,json=reportTryout,proto3,oneof"`
+}
+
+type Command_PlaceTryout struct {
+	// These three are about the command's tryout. The first gives it hosts, and the last has the reason why it will never start.
+	PlaceTryout []byte `protobuf:"bytes,10303,opt,name=place_tryout,json=placeTryout,proto3,oneof"`
+}
+
+type Command_StartTryout struct {
+	StartTryout *Done `protobuf:"bytes,10304,opt,name=start_tryout,json=startTryout,proto3,oneof"`
+}
+
+type Command_DropTryout struct {
+	DropTryout string `protobuf:"bytes,10305,opt,name=drop_tryout,json=dropTryout,proto3,oneof"`
+}
+
 type Command_Hotfix struct {
 	Hotfix *HotfixRequest `protobuf:"bytes,9802,opt,name=hotfix,proto3,oneof"`
 }
@@ -1665,6 +1745,16 @@ func (*Command_EndLingering) isCommand_Kind() {}
 func (*Command_Pin) isCommand_Kind() {}
 
 func (*Command_Unpin) isCommand_Kind() {}
+
+func (*Command_Try) isCommand_Kind() {}
+
+func (*Command_ReportTryout) isCommand_Kind() {}
+
+func (*Command_PlaceTryout) isCommand_Kind() {}
+
+func (*Command_StartTryout) isCommand_Kind() {}
+
+func (*Command_DropTryout) isCommand_Kind() {}
 
 func (*Command_Hotfix) isCommand_Kind() {}
 
@@ -3756,8 +3846,10 @@ type ServiceRecord struct {
 	DeferredHosts    []byte     `protobuf:"bytes,10501,opt,name=deferred_hosts,json=deferredHosts,proto3" json:"deferred_hosts,omitempty"`
 	DeferredReleases []*Release `protobuf:"bytes,10502,rep,name=deferred_releases,json=deferredReleases,proto3" json:"deferred_releases,omitempty"`
 	Hotfixes         []*Hotfix  `protobuf:"bytes,9801,rep,name=hotfixes,proto3" json:"hotfixes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Oldest first.
+	Tryouts       []*TryoutRecord `protobuf:"bytes,10300,rep,name=tryouts,proto3" json:"tryouts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceRecord) Reset() {
@@ -4322,6 +4414,91 @@ func (x *ServiceRecord) GetHotfixes() []*Hotfix {
 	return nil
 }
 
+func (x *ServiceRecord) GetTryouts() []*TryoutRecord {
+	if x != nil {
+		return x.Tryouts
+	}
+	return nil
+}
+
+type TryoutRecord struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tryout *Tryout                `protobuf:"bytes,1,opt,name=tryout,proto3" json:"tryout,omitempty"`
+	Order  *TryRequest            `protobuf:"bytes,2,opt,name=order,proto3" json:"order,omitempty"`
+	// The fleet times of the order, and of the change to a final state.
+	OrderedFleetMs int64 `protobuf:"varint,3,opt,name=ordered_fleet_ms,json=orderedFleetMs,proto3" json:"ordered_fleet_ms,omitempty"`
+	EndedFleetMs   int64 `protobuf:"varint,4,opt,name=ended_fleet_ms,json=endedFleetMs,proto3" json:"ended_fleet_ms,omitempty"`
+	// Once it has started: its track, with one rollout. The hosts are those of the service's pin for the tryout.
+	Track         *ServiceRecord `protobuf:"bytes,5,opt,name=track,proto3" json:"track,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TryoutRecord) Reset() {
+	*x = TryoutRecord{}
+	mi := &file_log_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TryoutRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TryoutRecord) ProtoMessage() {}
+
+func (x *TryoutRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TryoutRecord.ProtoReflect.Descriptor instead.
+func (*TryoutRecord) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *TryoutRecord) GetTryout() *Tryout {
+	if x != nil {
+		return x.Tryout
+	}
+	return nil
+}
+
+func (x *TryoutRecord) GetOrder() *TryRequest {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
+func (x *TryoutRecord) GetOrderedFleetMs() int64 {
+	if x != nil {
+		return x.OrderedFleetMs
+	}
+	return 0
+}
+
+func (x *TryoutRecord) GetEndedFleetMs() int64 {
+	if x != nil {
+		return x.EndedFleetMs
+	}
+	return 0
+}
+
+func (x *TryoutRecord) GetTrack() *ServiceRecord {
+	if x != nil {
+		return x.Track
+	}
+	return nil
+}
+
 // A Loss says that an operator has restored the controllers or overruled their wait, and has yet to say what a service's hosts are to run.
 type Loss struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4340,7 +4517,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4352,7 +4529,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[24]
+	mi := &file_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4365,7 +4542,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{24}
+	return file_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Loss) GetKnownEpoch() uint64 {
@@ -4414,7 +4591,7 @@ type AgedRelease struct {
 
 func (x *AgedRelease) Reset() {
 	*x = AgedRelease{}
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4426,7 +4603,7 @@ func (x *AgedRelease) String() string {
 func (*AgedRelease) ProtoMessage() {}
 
 func (x *AgedRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[25]
+	mi := &file_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4439,7 +4616,7 @@ func (x *AgedRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgedRelease.ProtoReflect.Descriptor instead.
 func (*AgedRelease) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{25}
+	return file_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AgedRelease) GetRelease() *Release {
@@ -4478,7 +4655,7 @@ type ForgeRecord struct {
 
 func (x *ForgeRecord) Reset() {
 	*x = ForgeRecord{}
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4490,7 +4667,7 @@ func (x *ForgeRecord) String() string {
 func (*ForgeRecord) ProtoMessage() {}
 
 func (x *ForgeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[26]
+	mi := &file_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4503,7 +4680,7 @@ func (x *ForgeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgeRecord.ProtoReflect.Descriptor instead.
 func (*ForgeRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{26}
+	return file_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ForgeRecord) GetSinceIndex() uint64 {
@@ -4573,7 +4750,7 @@ type ForgeReport struct {
 
 func (x *ForgeReport) Reset() {
 	*x = ForgeReport{}
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4585,7 +4762,7 @@ func (x *ForgeReport) String() string {
 func (*ForgeReport) ProtoMessage() {}
 
 func (x *ForgeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[27]
+	mi := &file_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4598,7 +4775,7 @@ func (x *ForgeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgeReport.ProtoReflect.Descriptor instead.
 func (*ForgeReport) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{27}
+	return file_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ForgeReport) GetSinceIndex() uint64 {
@@ -4656,7 +4833,7 @@ type StageRecord struct {
 
 func (x *StageRecord) Reset() {
 	*x = StageRecord{}
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4668,7 +4845,7 @@ func (x *StageRecord) String() string {
 func (*StageRecord) ProtoMessage() {}
 
 func (x *StageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[28]
+	mi := &file_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4681,7 +4858,7 @@ func (x *StageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRecord.ProtoReflect.Descriptor instead.
 func (*StageRecord) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{28}
+	return file_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StageRecord) GetHosts() []byte {
@@ -4753,7 +4930,7 @@ type WaitingRelease struct {
 
 func (x *WaitingRelease) Reset() {
 	*x = WaitingRelease{}
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4765,7 +4942,7 @@ func (x *WaitingRelease) String() string {
 func (*WaitingRelease) ProtoMessage() {}
 
 func (x *WaitingRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[29]
+	mi := &file_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4778,7 +4955,7 @@ func (x *WaitingRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingRelease.ProtoReflect.Descriptor instead.
 func (*WaitingRelease) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{29}
+	return file_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WaitingRelease) GetRelease() *Release {
@@ -4841,7 +5018,7 @@ type EnterStage struct {
 
 func (x *EnterStage) Reset() {
 	*x = EnterStage{}
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4853,7 +5030,7 @@ func (x *EnterStage) String() string {
 func (*EnterStage) ProtoMessage() {}
 
 func (x *EnterStage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4866,7 +5043,7 @@ func (x *EnterStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterStage.ProtoReflect.Descriptor instead.
 func (*EnterStage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{30}
+	return file_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *EnterStage) GetStage() uint32 {
@@ -4895,7 +5072,7 @@ type Rotate struct {
 
 func (x *Rotate) Reset() {
 	*x = Rotate{}
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4907,7 +5084,7 @@ func (x *Rotate) String() string {
 func (*Rotate) ProtoMessage() {}
 
 func (x *Rotate) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4920,7 +5097,7 @@ func (x *Rotate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rotate.ProtoReflect.Descriptor instead.
 func (*Rotate) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{31}
+	return file_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Rotate) GetStage() uint32 {
@@ -4953,7 +5130,7 @@ type Turns struct {
 
 func (x *Turns) Reset() {
 	*x = Turns{}
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4965,7 +5142,7 @@ func (x *Turns) String() string {
 func (*Turns) ProtoMessage() {}
 
 func (x *Turns) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4978,7 +5155,7 @@ func (x *Turns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turns.ProtoReflect.Descriptor instead.
 func (*Turns) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{32}
+	return file_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Turns) GetWaiting() []byte {
@@ -5035,7 +5212,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5047,7 +5224,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5060,7 +5237,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{33}
+	return file_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Recall) GetRollout() string {
@@ -5123,13 +5300,14 @@ type Notice struct {
 	// When the event happened, or a little before.
 	FleetMs       int64      `protobuf:"varint,6102,opt,name=fleet_ms,json=fleetMs,proto3" json:"fleet_ms,omitempty"`
 	Pin           *PinStatus `protobuf:"bytes,9800,opt,name=pin,proto3" json:"pin,omitempty"`
+	Tryout        *Tryout    `protobuf:"bytes,10300,opt,name=tryout,proto3" json:"tryout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5141,7 +5319,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5154,7 +5332,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{34}
+	return file_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Notice) GetId() string {
@@ -5241,6 +5419,13 @@ func (x *Notice) GetPin() *PinStatus {
 	return nil
 }
 
+func (x *Notice) GetTryout() *Tryout {
+	if x != nil {
+		return x.Tryout
+	}
+	return nil
+}
+
 // Keeps some hosts of a service on one release.
 type Pin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5259,7 +5444,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5271,7 +5456,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5284,7 +5469,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{35}
+	return file_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Pin) GetId() string {
@@ -5358,7 +5543,7 @@ type Bar struct {
 
 func (x *Bar) Reset() {
 	*x = Bar{}
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5370,7 +5555,7 @@ func (x *Bar) String() string {
 func (*Bar) ProtoMessage() {}
 
 func (x *Bar) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5383,7 +5568,7 @@ func (x *Bar) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bar.ProtoReflect.Descriptor instead.
 func (*Bar) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{36}
+	return file_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Bar) GetBuild() string {
@@ -5486,7 +5671,7 @@ type OrderReceipt struct {
 
 func (x *OrderReceipt) Reset() {
 	*x = OrderReceipt{}
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5498,7 +5683,7 @@ func (x *OrderReceipt) String() string {
 func (*OrderReceipt) ProtoMessage() {}
 
 func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5511,7 +5696,7 @@ func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderReceipt.ProtoReflect.Descriptor instead.
 func (*OrderReceipt) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{37}
+	return file_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *OrderReceipt) GetBy() string {
@@ -5657,7 +5842,7 @@ type KeyRecords struct {
 
 func (x *KeyRecords) Reset() {
 	*x = KeyRecords{}
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5669,7 +5854,7 @@ func (x *KeyRecords) String() string {
 func (*KeyRecords) ProtoMessage() {}
 
 func (x *KeyRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5682,7 +5867,7 @@ func (x *KeyRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecords.ProtoReflect.Descriptor instead.
 func (*KeyRecords) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{38}
+	return file_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *KeyRecords) GetLastSerial() uint64 {
@@ -5730,7 +5915,7 @@ type FileChange struct {
 
 func (x *FileChange) Reset() {
 	*x = FileChange{}
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5742,7 +5927,7 @@ func (x *FileChange) String() string {
 func (*FileChange) ProtoMessage() {}
 
 func (x *FileChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5755,7 +5940,7 @@ func (x *FileChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange.ProtoReflect.Descriptor instead.
 func (*FileChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{39}
+	return file_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *FileChange) GetKey() uint32 {
@@ -5797,7 +5982,7 @@ type BeginRound struct {
 
 func (x *BeginRound) Reset() {
 	*x = BeginRound{}
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5809,7 +5994,7 @@ func (x *BeginRound) String() string {
 func (*BeginRound) ProtoMessage() {}
 
 func (x *BeginRound) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5822,7 +6007,7 @@ func (x *BeginRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRound.ProtoReflect.Descriptor instead.
 func (*BeginRound) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{40}
+	return file_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *BeginRound) GetCommit() string {
@@ -5852,7 +6037,7 @@ type DroppedHold struct {
 
 func (x *DroppedHold) Reset() {
 	*x = DroppedHold{}
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5864,7 +6049,7 @@ func (x *DroppedHold) String() string {
 func (*DroppedHold) ProtoMessage() {}
 
 func (x *DroppedHold) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5877,7 +6062,7 @@ func (x *DroppedHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DroppedHold.ProtoReflect.Descriptor instead.
 func (*DroppedHold) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{41}
+	return file_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DroppedHold) GetCommit() *Commit {
@@ -5905,7 +6090,7 @@ type BadFindings struct {
 
 func (x *BadFindings) Reset() {
 	*x = BadFindings{}
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5917,7 +6102,7 @@ func (x *BadFindings) String() string {
 func (*BadFindings) ProtoMessage() {}
 
 func (x *BadFindings) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5930,7 +6115,7 @@ func (x *BadFindings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BadFindings.ProtoReflect.Descriptor instead.
 func (*BadFindings) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{42}
+	return file_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *BadFindings) GetRollout() string {
@@ -5964,7 +6149,7 @@ type Baseline struct {
 
 func (x *Baseline) Reset() {
 	*x = Baseline{}
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5976,7 +6161,7 @@ func (x *Baseline) String() string {
 func (*Baseline) ProtoMessage() {}
 
 func (x *Baseline) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5989,7 +6174,7 @@ func (x *Baseline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Baseline.ProtoReflect.Descriptor instead.
 func (*Baseline) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{43}
+	return file_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Baseline) GetStage() uint32 {
@@ -6044,7 +6229,7 @@ type Figure struct {
 
 func (x *Figure) Reset() {
 	*x = Figure{}
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6056,7 +6241,7 @@ func (x *Figure) String() string {
 func (*Figure) ProtoMessage() {}
 
 func (x *Figure) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6069,7 +6254,7 @@ func (x *Figure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Figure.ProtoReflect.Descriptor instead.
 func (*Figure) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{44}
+	return file_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Figure) GetQuery() string {
@@ -6111,7 +6296,7 @@ type EarlyWaves struct {
 
 func (x *EarlyWaves) Reset() {
 	*x = EarlyWaves{}
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6123,7 +6308,7 @@ func (x *EarlyWaves) String() string {
 func (*EarlyWaves) ProtoMessage() {}
 
 func (x *EarlyWaves) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6136,7 +6321,7 @@ func (x *EarlyWaves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlyWaves.ProtoReflect.Descriptor instead.
 func (*EarlyWaves) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{45}
+	return file_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *EarlyWaves) GetBuild() string {
@@ -6167,7 +6352,7 @@ type StartCanaryRound_Side struct {
 
 func (x *StartCanaryRound_Side) Reset() {
 	*x = StartCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6179,7 +6364,7 @@ func (x *StartCanaryRound_Side) String() string {
 func (*StartCanaryRound_Side) ProtoMessage() {}
 
 func (x *StartCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6239,7 +6424,7 @@ type EndCanaryRound_Side struct {
 
 func (x *EndCanaryRound_Side) Reset() {
 	*x = EndCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6251,7 +6436,7 @@ func (x *EndCanaryRound_Side) String() string {
 func (*EndCanaryRound_Side) ProtoMessage() {}
 
 func (x *EndCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6331,7 +6516,7 @@ type CanaryRound_Side struct {
 
 func (x *CanaryRound_Side) Reset() {
 	*x = CanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[50]
+	mi := &file_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6343,7 +6528,7 @@ func (x *CanaryRound_Side) String() string {
 func (*CanaryRound_Side) ProtoMessage() {}
 
 func (x *CanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[50]
+	mi := &file_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6398,7 +6583,7 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\vafter.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\rcontrol.proto\x1a\vfleet.proto\x1a\rrestart.proto\"\xb5.\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\vafter.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\rcontrol.proto\x1a\vfleet.proto\x1a\ftryout.proto\x1a\rrestart.proto\"\xc50\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
@@ -6429,7 +6614,8 @@ const file_log_proto_rawDesc = "" +
 	"\x0emostly_healthy\x18\xa9- \x01(\bB\x02\x18\x01R\rmostlyHealthy\x12&\n" +
 	"\fsome_healthy\x18\xab- \x01(\bB\x02\x18\x01R\vsomeHealthy\x12$\n" +
 	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\x12\x1c\n" +
-	"\tdefer_too\x18\x86R \x01(\fR\bdeferToo\x128\n" +
+	"\tdefer_too\x18\x86R \x01(\fR\bdeferToo\x12\x17\n" +
+	"\x06tryout\x18\xbcP \x01(\tR\x06tryout\x128\n" +
 	"\n" +
 	"begin_term\x18\n" +
 	" \x01(\v2\x17.fleetwave.v1.BeginTermH\x00R\tbeginTerm\x12G\n" +
@@ -6484,7 +6670,13 @@ const file_log_proto_rawDesc = "" +
 	"\x0ffollow_rollback\x18\xe8R \x01(\v2\x12.fleetwave.v1.DoneH\x00R\x0efollowRollback\x12:\n" +
 	"\rend_lingering\x18\xe9R \x01(\v2\x12.fleetwave.v1.DoneH\x00R\fendLingering\x12-\n" +
 	"\x03pin\x18\xc8L \x01(\v2\x18.fleetwave.v1.PinRequestH\x00R\x03pin\x123\n" +
-	"\x05unpin\x18\xc9L \x01(\v2\x1a.fleetwave.v1.UnpinRequestH\x00R\x05unpin\x126\n" +
+	"\x05unpin\x18\xc9L \x01(\v2\x1a.fleetwave.v1.UnpinRequestH\x00R\x05unpin\x12-\n" +
+	"\x03try\x18\xbdP \x01(\v2\x18.fleetwave.v1.TryRequestH\x00R\x03try\x12B\n" +
+	"\rreport_tryout\x18\xbeP \x01(\v2\x1a.fleetwave.v1.TryoutReportH\x00R\freportTryout\x12$\n" +
+	"\fplace_tryout\x18\xbfP \x01(\fH\x00R\vplaceTryout\x128\n" +
+	"\fstart_tryout\x18\xc0P \x01(\v2\x12.fleetwave.v1.DoneH\x00R\vstartTryout\x12\"\n" +
+	"\vdrop_tryout\x18\xc1P \x01(\tH\x00R\n" +
+	"dropTryout\x126\n" +
 	"\x06hotfix\x18\xcaL \x01(\v2\x1b.fleetwave.v1.HotfixRequestH\x00R\x06hotfix\x12B\n" +
 	"\rreport_hotfix\x18\xcbL \x01(\v2\x1a.fleetwave.v1.HotfixReportH\x00R\freportHotfix\x12$\n" +
 	"\fstart_hotfix\x18\xccL \x01(\tH\x00R\vstartHotfix\x12<\n" +
@@ -6733,7 +6925,7 @@ const file_log_proto_rawDesc = "" +
 	"\rhas_succeeded\x18* \x01(\bB\x02\x18\x01R\fhasSucceeded\x12 \n" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
 	"fromBackup\x12$\n" +
-	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xe7\x1b\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\x9e\x1c\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12\x1d\n" +
 	"\tfollowers\x18\xe8R \x03(\tR\tfollowers\x12=\n" +
@@ -6819,10 +7011,17 @@ const file_log_proto_rawDesc = "" +
 	"\rdrained_hosts\x18\x84R \x01(\fR\fdrainedHosts\x12&\n" +
 	"\x0edeferred_hosts\x18\x85R \x01(\fR\rdeferredHosts\x12C\n" +
 	"\x11deferred_releases\x18\x86R \x03(\v2\x15.fleetwave.v1.ReleaseR\x10deferredReleases\x121\n" +
-	"\bhotfixes\x18\xc9L \x03(\v2\x14.fleetwave.v1.HotfixR\bhotfixes\x1a<\n" +
+	"\bhotfixes\x18\xc9L \x03(\v2\x14.fleetwave.v1.HotfixR\bhotfixes\x125\n" +
+	"\atryouts\x18\xbcP \x03(\v2\x1a.fleetwave.v1.TryoutRecordR\atryouts\x1a<\n" +
 	"\x0eGaveWayMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xbb\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xef\x01\n" +
+	"\fTryoutRecord\x12,\n" +
+	"\x06tryout\x18\x01 \x01(\v2\x14.fleetwave.v1.TryoutR\x06tryout\x12.\n" +
+	"\x05order\x18\x02 \x01(\v2\x18.fleetwave.v1.TryRequestR\x05order\x12(\n" +
+	"\x10ordered_fleet_ms\x18\x03 \x01(\x03R\x0eorderedFleetMs\x12$\n" +
+	"\x0eended_fleet_ms\x18\x04 \x01(\x03R\fendedFleetMs\x121\n" +
+	"\x05track\x18\x05 \x01(\v2\x1b.fleetwave.v1.ServiceRecordR\x05track\"\xbb\x01\n" +
 	"\x04Loss\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\x12%\n" +
@@ -6893,7 +7092,7 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x18\x05 \x01(\bR\n" +
 	"superseded\x12+\n" +
-	"\x12last_call_fleet_ms\x18\x06 \x01(\x03R\x0flastCallFleetMs\"\x9f\x03\n" +
+	"\x12last_call_fleet_ms\x18\x06 \x01(\x03R\x0flastCallFleetMs\"\xce\x03\n" +
 	"\x06Notice\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +
@@ -6907,7 +7106,8 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"land_again\x18\xd5/ \x03(\v2\x14.fleetwave.v1.CommitR\tlandAgain\x12\x1a\n" +
 	"\bfleet_ms\x18\xd6/ \x01(\x03R\afleetMs\x12*\n" +
-	"\x03pin\x18\xc8L \x01(\v2\x17.fleetwave.v1.PinStatusR\x03pin\"\xc9\x01\n" +
+	"\x03pin\x18\xc8L \x01(\v2\x17.fleetwave.v1.PinStatusR\x03pin\x12-\n" +
+	"\x06tryout\x18\xbcP \x01(\v2\x14.fleetwave.v1.TryoutR\x06tryout\"\xc9\x01\n" +
 	"\x03Pin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05hosts\x18\x02 \x01(\fR\x05hosts\x12/\n" +
@@ -6999,7 +7199,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_log_proto_goTypes = []any{
 	(SettingsChange_State)(0),       // 0: fleetwave.v1.SettingsChange.State
 	(*Command)(nil),                 // 1: fleetwave.v1.Command
@@ -7026,277 +7226,289 @@ var file_log_proto_goTypes = []any{
 	(*SettingsChange)(nil),          // 22: fleetwave.v1.SettingsChange
 	(*Snapshot)(nil),                // 23: fleetwave.v1.Snapshot
 	(*ServiceRecord)(nil),           // 24: fleetwave.v1.ServiceRecord
-	(*Loss)(nil),                    // 25: fleetwave.v1.Loss
-	(*AgedRelease)(nil),             // 26: fleetwave.v1.AgedRelease
-	(*ForgeRecord)(nil),             // 27: fleetwave.v1.ForgeRecord
-	(*ForgeReport)(nil),             // 28: fleetwave.v1.ForgeReport
-	(*StageRecord)(nil),             // 29: fleetwave.v1.StageRecord
-	(*WaitingRelease)(nil),          // 30: fleetwave.v1.WaitingRelease
-	(*EnterStage)(nil),              // 31: fleetwave.v1.EnterStage
-	(*Rotate)(nil),                  // 32: fleetwave.v1.Rotate
-	(*Turns)(nil),                   // 33: fleetwave.v1.Turns
-	(*Recall)(nil),                  // 34: fleetwave.v1.Recall
-	(*Notice)(nil),                  // 35: fleetwave.v1.Notice
-	(*Pin)(nil),                     // 36: fleetwave.v1.Pin
-	(*Bar)(nil),                     // 37: fleetwave.v1.Bar
-	(*OrderReceipt)(nil),            // 38: fleetwave.v1.OrderReceipt
-	(*KeyRecords)(nil),              // 39: fleetwave.v1.KeyRecords
-	(*FileChange)(nil),              // 40: fleetwave.v1.FileChange
-	(*BeginRound)(nil),              // 41: fleetwave.v1.BeginRound
-	(*DroppedHold)(nil),             // 42: fleetwave.v1.DroppedHold
-	(*BadFindings)(nil),             // 43: fleetwave.v1.BadFindings
-	(*Baseline)(nil),                // 44: fleetwave.v1.Baseline
-	(*Figure)(nil),                  // 45: fleetwave.v1.Figure
-	(*EarlyWaves)(nil),              // 46: fleetwave.v1.EarlyWaves
-	nil,                             // 47: fleetwave.v1.StoresAway.SinceMsEntry
-	nil,                             // 48: fleetwave.v1.Succeed.ReasonsEntry
-	(*StartCanaryRound_Side)(nil),   // 49: fleetwave.v1.StartCanaryRound.Side
-	(*EndCanaryRound_Side)(nil),     // 50: fleetwave.v1.EndCanaryRound.Side
-	(*CanaryRound_Side)(nil),        // 51: fleetwave.v1.CanaryRound.Side
-	nil,                             // 52: fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	nil,                             // 53: fleetwave.v1.ForgeReport.ChecksumsEntry
-	(*Stamp)(nil),                   // 54: fleetwave.v1.Stamp
-	(*PermitScope)(nil),             // 55: fleetwave.v1.PermitScope
-	(*Node)(nil),                    // 56: fleetwave.v1.Node
-	(*Goal)(nil),                    // 57: fleetwave.v1.Goal
-	(*MemberList)(nil),              // 58: fleetwave.v1.MemberList
-	(*ChangeNodeRequest)(nil),       // 59: fleetwave.v1.ChangeNodeRequest
-	(*Limits)(nil),                  // 60: fleetwave.v1.Limits
-	(*SetAccessRequest)(nil),        // 61: fleetwave.v1.SetAccessRequest
-	(*ChangeControllerRequest)(nil), // 62: fleetwave.v1.ChangeControllerRequest
-	(*RevokeTokensRequest)(nil),     // 63: fleetwave.v1.RevokeTokensRequest
-	(*Keys)(nil),                    // 64: fleetwave.v1.Keys
-	(*Service)(nil),                 // 65: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 66: fleetwave.v1.ServiceOrder
-	(*KeepRequest)(nil),             // 67: fleetwave.v1.KeepRequest
-	(*Secret)(nil),                  // 68: fleetwave.v1.Secret
-	(*DeleteSecretRequest)(nil),     // 69: fleetwave.v1.DeleteSecretRequest
-	(*RegisterBuildRequest)(nil),    // 70: fleetwave.v1.RegisterBuildRequest
-	(*Build)(nil),                   // 71: fleetwave.v1.Build
-	(*ObserveCommitsRequest)(nil),   // 72: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 73: fleetwave.v1.FinishCommitRequest
-	(*RebuildRequest)(nil),          // 74: fleetwave.v1.RebuildRequest
-	(*CommitOrder)(nil),             // 75: fleetwave.v1.CommitOrder
-	(*Done)(nil),                    // 76: fleetwave.v1.Done
-	(*PinRequest)(nil),              // 77: fleetwave.v1.PinRequest
-	(*UnpinRequest)(nil),            // 78: fleetwave.v1.UnpinRequest
-	(*HotfixRequest)(nil),           // 79: fleetwave.v1.HotfixRequest
-	(*HotfixReport)(nil),            // 80: fleetwave.v1.HotfixReport
-	(*PublishRequest)(nil),          // 81: fleetwave.v1.PublishRequest
-	(*FinishRevertRequest)(nil),     // 82: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 83: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 84: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 85: fleetwave.v1.SteerRequest
-	(*RestartRequest)(nil),          // 86: fleetwave.v1.RestartRequest
-	(*BeginRestart)(nil),            // 87: fleetwave.v1.BeginRestart
-	(*LiftBarRequest)(nil),          // 88: fleetwave.v1.LiftBarRequest
-	(*ChangeTurns)(nil),             // 89: fleetwave.v1.ChangeTurns
-	(*HostNotes)(nil),               // 90: fleetwave.v1.HostNotes
-	(*ApproveRequest)(nil),          // 91: fleetwave.v1.ApproveRequest
-	(Role)(0),                       // 92: fleetwave.v1.Role
-	(*Selector)(nil),                // 93: fleetwave.v1.Selector
-	(Cause)(0),                      // 94: fleetwave.v1.Cause
-	(*Run)(nil),                     // 95: fleetwave.v1.Run
-	(*SecretRef)(nil),               // 96: fleetwave.v1.SecretRef
-	(*AuditRecord)(nil),             // 97: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 98: fleetwave.v1.Access
-	(*DueRollback)(nil),             // 99: fleetwave.v1.DueRollback
-	(*Lingering)(nil),               // 100: fleetwave.v1.Lingering
-	(*Release)(nil),                 // 101: fleetwave.v1.Release
-	(*Rollout)(nil),                 // 102: fleetwave.v1.Rollout
-	(*Policy)(nil),                  // 103: fleetwave.v1.Policy
-	(*Restart)(nil),                 // 104: fleetwave.v1.Restart
-	(*Commit)(nil),                  // 105: fleetwave.v1.Commit
-	(*CanaryRun)(nil),               // 106: fleetwave.v1.CanaryRun
-	(*Incident)(nil),                // 107: fleetwave.v1.Incident
-	(*Hotfix)(nil),                  // 108: fleetwave.v1.Hotfix
-	(*Proposal)(nil),                // 109: fleetwave.v1.Proposal
-	(*Source)(nil),                  // 110: fleetwave.v1.Source
-	(*PinStatus)(nil),               // 111: fleetwave.v1.PinStatus
-	(*ApplyServiceResponse)(nil),    // 112: fleetwave.v1.ApplyServiceResponse
-	(*OrderTarget)(nil),             // 113: fleetwave.v1.OrderTarget
-	(CanaryRun_Result)(0),           // 114: fleetwave.v1.CanaryRun.Result
+	(*TryoutRecord)(nil),            // 25: fleetwave.v1.TryoutRecord
+	(*Loss)(nil),                    // 26: fleetwave.v1.Loss
+	(*AgedRelease)(nil),             // 27: fleetwave.v1.AgedRelease
+	(*ForgeRecord)(nil),             // 28: fleetwave.v1.ForgeRecord
+	(*ForgeReport)(nil),             // 29: fleetwave.v1.ForgeReport
+	(*StageRecord)(nil),             // 30: fleetwave.v1.StageRecord
+	(*WaitingRelease)(nil),          // 31: fleetwave.v1.WaitingRelease
+	(*EnterStage)(nil),              // 32: fleetwave.v1.EnterStage
+	(*Rotate)(nil),                  // 33: fleetwave.v1.Rotate
+	(*Turns)(nil),                   // 34: fleetwave.v1.Turns
+	(*Recall)(nil),                  // 35: fleetwave.v1.Recall
+	(*Notice)(nil),                  // 36: fleetwave.v1.Notice
+	(*Pin)(nil),                     // 37: fleetwave.v1.Pin
+	(*Bar)(nil),                     // 38: fleetwave.v1.Bar
+	(*OrderReceipt)(nil),            // 39: fleetwave.v1.OrderReceipt
+	(*KeyRecords)(nil),              // 40: fleetwave.v1.KeyRecords
+	(*FileChange)(nil),              // 41: fleetwave.v1.FileChange
+	(*BeginRound)(nil),              // 42: fleetwave.v1.BeginRound
+	(*DroppedHold)(nil),             // 43: fleetwave.v1.DroppedHold
+	(*BadFindings)(nil),             // 44: fleetwave.v1.BadFindings
+	(*Baseline)(nil),                // 45: fleetwave.v1.Baseline
+	(*Figure)(nil),                  // 46: fleetwave.v1.Figure
+	(*EarlyWaves)(nil),              // 47: fleetwave.v1.EarlyWaves
+	nil,                             // 48: fleetwave.v1.StoresAway.SinceMsEntry
+	nil,                             // 49: fleetwave.v1.Succeed.ReasonsEntry
+	(*StartCanaryRound_Side)(nil),   // 50: fleetwave.v1.StartCanaryRound.Side
+	(*EndCanaryRound_Side)(nil),     // 51: fleetwave.v1.EndCanaryRound.Side
+	(*CanaryRound_Side)(nil),        // 52: fleetwave.v1.CanaryRound.Side
+	nil,                             // 53: fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	nil,                             // 54: fleetwave.v1.ForgeReport.ChecksumsEntry
+	(*Stamp)(nil),                   // 55: fleetwave.v1.Stamp
+	(*PermitScope)(nil),             // 56: fleetwave.v1.PermitScope
+	(*Node)(nil),                    // 57: fleetwave.v1.Node
+	(*Goal)(nil),                    // 58: fleetwave.v1.Goal
+	(*MemberList)(nil),              // 59: fleetwave.v1.MemberList
+	(*ChangeNodeRequest)(nil),       // 60: fleetwave.v1.ChangeNodeRequest
+	(*Limits)(nil),                  // 61: fleetwave.v1.Limits
+	(*SetAccessRequest)(nil),        // 62: fleetwave.v1.SetAccessRequest
+	(*ChangeControllerRequest)(nil), // 63: fleetwave.v1.ChangeControllerRequest
+	(*RevokeTokensRequest)(nil),     // 64: fleetwave.v1.RevokeTokensRequest
+	(*Keys)(nil),                    // 65: fleetwave.v1.Keys
+	(*Service)(nil),                 // 66: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 67: fleetwave.v1.ServiceOrder
+	(*KeepRequest)(nil),             // 68: fleetwave.v1.KeepRequest
+	(*Secret)(nil),                  // 69: fleetwave.v1.Secret
+	(*DeleteSecretRequest)(nil),     // 70: fleetwave.v1.DeleteSecretRequest
+	(*RegisterBuildRequest)(nil),    // 71: fleetwave.v1.RegisterBuildRequest
+	(*Build)(nil),                   // 72: fleetwave.v1.Build
+	(*ObserveCommitsRequest)(nil),   // 73: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 74: fleetwave.v1.FinishCommitRequest
+	(*RebuildRequest)(nil),          // 75: fleetwave.v1.RebuildRequest
+	(*CommitOrder)(nil),             // 76: fleetwave.v1.CommitOrder
+	(*Done)(nil),                    // 77: fleetwave.v1.Done
+	(*PinRequest)(nil),              // 78: fleetwave.v1.PinRequest
+	(*UnpinRequest)(nil),            // 79: fleetwave.v1.UnpinRequest
+	(*TryRequest)(nil),              // 80: fleetwave.v1.TryRequest
+	(*TryoutReport)(nil),            // 81: fleetwave.v1.TryoutReport
+	(*HotfixRequest)(nil),           // 82: fleetwave.v1.HotfixRequest
+	(*HotfixReport)(nil),            // 83: fleetwave.v1.HotfixReport
+	(*PublishRequest)(nil),          // 84: fleetwave.v1.PublishRequest
+	(*FinishRevertRequest)(nil),     // 85: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 86: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 87: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 88: fleetwave.v1.SteerRequest
+	(*RestartRequest)(nil),          // 89: fleetwave.v1.RestartRequest
+	(*BeginRestart)(nil),            // 90: fleetwave.v1.BeginRestart
+	(*LiftBarRequest)(nil),          // 91: fleetwave.v1.LiftBarRequest
+	(*ChangeTurns)(nil),             // 92: fleetwave.v1.ChangeTurns
+	(*HostNotes)(nil),               // 93: fleetwave.v1.HostNotes
+	(*ApproveRequest)(nil),          // 94: fleetwave.v1.ApproveRequest
+	(Role)(0),                       // 95: fleetwave.v1.Role
+	(*Selector)(nil),                // 96: fleetwave.v1.Selector
+	(Cause)(0),                      // 97: fleetwave.v1.Cause
+	(*Run)(nil),                     // 98: fleetwave.v1.Run
+	(*SecretRef)(nil),               // 99: fleetwave.v1.SecretRef
+	(*AuditRecord)(nil),             // 100: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 101: fleetwave.v1.Access
+	(*DueRollback)(nil),             // 102: fleetwave.v1.DueRollback
+	(*Lingering)(nil),               // 103: fleetwave.v1.Lingering
+	(*Release)(nil),                 // 104: fleetwave.v1.Release
+	(*Rollout)(nil),                 // 105: fleetwave.v1.Rollout
+	(*Policy)(nil),                  // 106: fleetwave.v1.Policy
+	(*Restart)(nil),                 // 107: fleetwave.v1.Restart
+	(*Commit)(nil),                  // 108: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 109: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 110: fleetwave.v1.Incident
+	(*Hotfix)(nil),                  // 111: fleetwave.v1.Hotfix
+	(*Tryout)(nil),                  // 112: fleetwave.v1.Tryout
+	(*Proposal)(nil),                // 113: fleetwave.v1.Proposal
+	(*Source)(nil),                  // 114: fleetwave.v1.Source
+	(*PinStatus)(nil),               // 115: fleetwave.v1.PinStatus
+	(*ApplyServiceResponse)(nil),    // 116: fleetwave.v1.ApplyServiceResponse
+	(*OrderTarget)(nil),             // 117: fleetwave.v1.OrderTarget
+	(CanaryRun_Result)(0),           // 118: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
-	54,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
-	54,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
-	55,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
-	56,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
+	55,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
+	55,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
+	56,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
+	57,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
 	7,   // 4: fleetwave.v1.Command.stores_away:type_name -> fleetwave.v1.StoresAway
-	38,  // 5: fleetwave.v1.Command.receipt:type_name -> fleetwave.v1.OrderReceipt
-	57,  // 6: fleetwave.v1.Command.last_goal:type_name -> fleetwave.v1.Goal
+	39,  // 5: fleetwave.v1.Command.receipt:type_name -> fleetwave.v1.OrderReceipt
+	58,  // 6: fleetwave.v1.Command.last_goal:type_name -> fleetwave.v1.Goal
 	2,   // 7: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
-	58,  // 8: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
+	59,  // 8: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
 	3,   // 9: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	56,  // 10: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	56,  // 11: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	59,  // 12: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	57,  // 10: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	57,  // 11: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	60,  // 12: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
 	5,   // 13: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	60,  // 14: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	61,  // 15: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
-	62,  // 16: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	63,  // 17: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	64,  // 18: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	65,  // 19: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	66,  // 20: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	66,  // 21: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	66,  // 22: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	67,  // 23: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
-	68,  // 24: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
-	69,  // 25: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
-	32,  // 26: fleetwave.v1.Command.rotate:type_name -> fleetwave.v1.Rotate
-	70,  // 27: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	61,  // 14: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	62,  // 15: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
+	63,  // 16: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	64,  // 17: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	65,  // 18: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	66,  // 19: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	67,  // 20: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	67,  // 21: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	67,  // 22: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	68,  // 23: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
+	69,  // 24: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
+	70,  // 25: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
+	33,  // 26: fleetwave.v1.Command.rotate:type_name -> fleetwave.v1.Rotate
+	71,  // 27: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
 	6,   // 28: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	71,  // 29: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
+	72,  // 29: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
 	8,   // 30: fleetwave.v1.Command.give_up_builds:type_name -> fleetwave.v1.GiveUpBuilds
-	72,  // 31: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	73,  // 32: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	73,  // 31: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	74,  // 32: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
 	9,   // 33: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
 	9,   // 34: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	74,  // 35: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	75,  // 36: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
-	75,  // 37: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
-	75,  // 38: fleetwave.v1.Command.accept_tip:type_name -> fleetwave.v1.CommitOrder
-	76,  // 39: fleetwave.v1.Command.follow_rollback:type_name -> fleetwave.v1.Done
-	76,  // 40: fleetwave.v1.Command.end_lingering:type_name -> fleetwave.v1.Done
-	77,  // 41: fleetwave.v1.Command.pin:type_name -> fleetwave.v1.PinRequest
-	78,  // 42: fleetwave.v1.Command.unpin:type_name -> fleetwave.v1.UnpinRequest
-	79,  // 43: fleetwave.v1.Command.hotfix:type_name -> fleetwave.v1.HotfixRequest
-	80,  // 44: fleetwave.v1.Command.report_hotfix:type_name -> fleetwave.v1.HotfixReport
-	41,  // 45: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
-	81,  // 46: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
-	14,  // 47: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
-	82,  // 48: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
-	28,  // 49: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
-	83,  // 50: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
-	10,  // 51: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
-	11,  // 52: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
-	12,  // 53: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	16,  // 54: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
-	14,  // 55: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	84,  // 56: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	85,  // 57: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	86,  // 58: fleetwave.v1.Command.restart:type_name -> fleetwave.v1.RestartRequest
-	87,  // 59: fleetwave.v1.Command.begin_restart:type_name -> fleetwave.v1.BeginRestart
-	88,  // 60: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	17,  // 61: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
-	18,  // 62: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
-	19,  // 63: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	89,  // 64: fleetwave.v1.Command.change_turns:type_name -> fleetwave.v1.ChangeTurns
-	90,  // 65: fleetwave.v1.Command.note_hosts:type_name -> fleetwave.v1.HostNotes
-	15,  // 66: fleetwave.v1.Command.review_exclusions:type_name -> fleetwave.v1.ReviewExclusions
-	34,  // 67: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
-	56,  // 68: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	91,  // 69: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	31,  // 70: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	76,  // 71: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	76,  // 72: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
-	43,  // 73: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
-	13,  // 74: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
-	56,  // 75: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	58,  // 76: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	4,   // 77: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	56,  // 78: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	92,  // 79: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	54,  // 80: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	93,  // 81: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	47,  // 82: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
-	54,  // 83: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	44,  // 84: fleetwave.v1.OpenWave.baseline:type_name -> fleetwave.v1.Baseline
-	48,  // 85: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	94,  // 86: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	49,  // 87: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	50,  // 88: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	18,  // 89: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	51,  // 90: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	54,  // 91: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	54,  // 92: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	95,  // 93: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	96,  // 94: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,   // 95: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	54,  // 96: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	56,  // 97: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 98: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	58,  // 99: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	24,  // 100: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	38,  // 101: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	97,  // 102: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	97,  // 103: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	68,  // 104: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	98,  // 105: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	7,   // 106: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
-	39,  // 107: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	99,  // 108: fleetwave.v1.ServiceRecord.due_rollback:type_name -> fleetwave.v1.DueRollback
-	100, // 109: fleetwave.v1.ServiceRecord.lingering:type_name -> fleetwave.v1.Lingering
-	101, // 110: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
-	65,  // 111: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	57,  // 112: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	43,  // 113: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
-	44,  // 114: fleetwave.v1.ServiceRecord.baselines:type_name -> fleetwave.v1.Baseline
-	46,  // 115: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
-	102, // 116: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	103, // 117: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	104, // 118: fleetwave.v1.ServiceRecord.restart:type_name -> fleetwave.v1.Restart
-	71,  // 119: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	37,  // 120: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	105, // 121: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	9,   // 122: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	42,  // 123: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
-	25,  // 124: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
-	26,  // 125: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
-	52,  // 126: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	35,  // 127: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	35,  // 128: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
-	22,  // 129: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	34,  // 130: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	21,  // 131: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	106, // 132: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	20,  // 133: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	107, // 134: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	33,  // 135: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	29,  // 136: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	27,  // 137: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	27,  // 138: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
-	40,  // 139: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	95,  // 140: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
-	36,  // 141: fleetwave.v1.ServiceRecord.pins:type_name -> fleetwave.v1.Pin
-	101, // 142: fleetwave.v1.ServiceRecord.deferred_releases:type_name -> fleetwave.v1.Release
-	108, // 143: fleetwave.v1.ServiceRecord.hotfixes:type_name -> fleetwave.v1.Hotfix
-	65,  // 144: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
-	101, // 145: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	109, // 146: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	68,  // 147: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
-	110, // 148: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
-	53,  // 149: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	109, // 150: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	101, // 151: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	30,  // 152: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	101, // 153: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	101, // 154: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	54,  // 155: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	106, // 156: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	107, // 157: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	105, // 158: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
-	105, // 159: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
-	111, // 160: fleetwave.v1.Notice.pin:type_name -> fleetwave.v1.PinStatus
-	101, // 161: fleetwave.v1.Pin.release:type_name -> fleetwave.v1.Release
-	54,  // 162: fleetwave.v1.Pin.since:type_name -> fleetwave.v1.Stamp
-	94,  // 163: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	54,  // 164: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	112, // 165: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
-	56,  // 166: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
-	113, // 167: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
-	105, // 168: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	54,  // 169: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
-	45,  // 170: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
-	114, // 171: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	106, // 172: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	101, // 173: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	174, // [174:174] is the sub-list for method output_type
-	174, // [174:174] is the sub-list for method input_type
-	174, // [174:174] is the sub-list for extension type_name
-	174, // [174:174] is the sub-list for extension extendee
-	0,   // [0:174] is the sub-list for field type_name
+	75,  // 35: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	76,  // 36: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
+	76,  // 37: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
+	76,  // 38: fleetwave.v1.Command.accept_tip:type_name -> fleetwave.v1.CommitOrder
+	77,  // 39: fleetwave.v1.Command.follow_rollback:type_name -> fleetwave.v1.Done
+	77,  // 40: fleetwave.v1.Command.end_lingering:type_name -> fleetwave.v1.Done
+	78,  // 41: fleetwave.v1.Command.pin:type_name -> fleetwave.v1.PinRequest
+	79,  // 42: fleetwave.v1.Command.unpin:type_name -> fleetwave.v1.UnpinRequest
+	80,  // 43: fleetwave.v1.Command.try:type_name -> fleetwave.v1.TryRequest
+	81,  // 44: fleetwave.v1.Command.report_tryout:type_name -> fleetwave.v1.TryoutReport
+	77,  // 45: fleetwave.v1.Command.start_tryout:type_name -> fleetwave.v1.Done
+	82,  // 46: fleetwave.v1.Command.hotfix:type_name -> fleetwave.v1.HotfixRequest
+	83,  // 47: fleetwave.v1.Command.report_hotfix:type_name -> fleetwave.v1.HotfixReport
+	42,  // 48: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
+	84,  // 49: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
+	14,  // 50: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
+	85,  // 51: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	29,  // 52: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
+	86,  // 53: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	10,  // 54: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
+	11,  // 55: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
+	12,  // 56: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
+	16,  // 57: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
+	14,  // 58: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	87,  // 59: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	88,  // 60: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	89,  // 61: fleetwave.v1.Command.restart:type_name -> fleetwave.v1.RestartRequest
+	90,  // 62: fleetwave.v1.Command.begin_restart:type_name -> fleetwave.v1.BeginRestart
+	91,  // 63: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	17,  // 64: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
+	18,  // 65: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
+	19,  // 66: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
+	92,  // 67: fleetwave.v1.Command.change_turns:type_name -> fleetwave.v1.ChangeTurns
+	93,  // 68: fleetwave.v1.Command.note_hosts:type_name -> fleetwave.v1.HostNotes
+	15,  // 69: fleetwave.v1.Command.review_exclusions:type_name -> fleetwave.v1.ReviewExclusions
+	35,  // 70: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
+	57,  // 71: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	94,  // 72: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	32,  // 73: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	77,  // 74: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	77,  // 75: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
+	44,  // 76: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
+	13,  // 77: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
+	57,  // 78: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	59,  // 79: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,   // 80: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	57,  // 81: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	95,  // 82: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	55,  // 83: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	96,  // 84: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	48,  // 85: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	55,  // 86: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	45,  // 87: fleetwave.v1.OpenWave.baseline:type_name -> fleetwave.v1.Baseline
+	49,  // 88: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	97,  // 89: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	50,  // 90: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	51,  // 91: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	18,  // 92: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	52,  // 93: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	55,  // 94: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	55,  // 95: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	98,  // 96: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	99,  // 97: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 98: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	55,  // 99: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	57,  // 100: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 101: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	59,  // 102: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	24,  // 103: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	39,  // 104: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	100, // 105: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	100, // 106: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	69,  // 107: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	101, // 108: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	7,   // 109: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
+	40,  // 110: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	102, // 111: fleetwave.v1.ServiceRecord.due_rollback:type_name -> fleetwave.v1.DueRollback
+	103, // 112: fleetwave.v1.ServiceRecord.lingering:type_name -> fleetwave.v1.Lingering
+	104, // 113: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
+	66,  // 114: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	58,  // 115: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	44,  // 116: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
+	45,  // 117: fleetwave.v1.ServiceRecord.baselines:type_name -> fleetwave.v1.Baseline
+	47,  // 118: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
+	105, // 119: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	106, // 120: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	107, // 121: fleetwave.v1.ServiceRecord.restart:type_name -> fleetwave.v1.Restart
+	72,  // 122: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	38,  // 123: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	108, // 124: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	9,   // 125: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	43,  // 126: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
+	26,  // 127: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
+	27,  // 128: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
+	53,  // 129: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	36,  // 130: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	36,  // 131: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
+	22,  // 132: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	35,  // 133: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	21,  // 134: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	109, // 135: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	20,  // 136: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	110, // 137: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	34,  // 138: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	30,  // 139: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	28,  // 140: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	28,  // 141: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
+	41,  // 142: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	98,  // 143: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
+	37,  // 144: fleetwave.v1.ServiceRecord.pins:type_name -> fleetwave.v1.Pin
+	104, // 145: fleetwave.v1.ServiceRecord.deferred_releases:type_name -> fleetwave.v1.Release
+	111, // 146: fleetwave.v1.ServiceRecord.hotfixes:type_name -> fleetwave.v1.Hotfix
+	25,  // 147: fleetwave.v1.ServiceRecord.tryouts:type_name -> fleetwave.v1.TryoutRecord
+	112, // 148: fleetwave.v1.TryoutRecord.tryout:type_name -> fleetwave.v1.Tryout
+	80,  // 149: fleetwave.v1.TryoutRecord.order:type_name -> fleetwave.v1.TryRequest
+	24,  // 150: fleetwave.v1.TryoutRecord.track:type_name -> fleetwave.v1.ServiceRecord
+	66,  // 151: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
+	104, // 152: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	113, // 153: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	69,  // 154: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
+	114, // 155: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
+	54,  // 156: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	113, // 157: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	104, // 158: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	31,  // 159: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	104, // 160: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	104, // 161: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	55,  // 162: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	109, // 163: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	110, // 164: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	108, // 165: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
+	108, // 166: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
+	115, // 167: fleetwave.v1.Notice.pin:type_name -> fleetwave.v1.PinStatus
+	112, // 168: fleetwave.v1.Notice.tryout:type_name -> fleetwave.v1.Tryout
+	104, // 169: fleetwave.v1.Pin.release:type_name -> fleetwave.v1.Release
+	55,  // 170: fleetwave.v1.Pin.since:type_name -> fleetwave.v1.Stamp
+	97,  // 171: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	55,  // 172: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	116, // 173: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
+	57,  // 174: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
+	117, // 175: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
+	108, // 176: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	55,  // 177: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
+	46,  // 178: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
+	118, // 179: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	109, // 180: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	104, // 181: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	182, // [182:182] is the sub-list for method output_type
+	182, // [182:182] is the sub-list for method input_type
+	182, // [182:182] is the sub-list for extension type_name
+	182, // [182:182] is the sub-list for extension extendee
+	0,   // [0:182] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -7309,6 +7521,7 @@ func file_log_proto_init() {
 	file_shards_proto_init()
 	file_control_proto_init()
 	file_fleet_proto_init()
+	file_tryout_proto_init()
 	file_restart_proto_init()
 	file_log_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_BeginTerm)(nil),
@@ -7355,6 +7568,11 @@ func file_log_proto_init() {
 		(*Command_EndLingering)(nil),
 		(*Command_Pin)(nil),
 		(*Command_Unpin)(nil),
+		(*Command_Try)(nil),
+		(*Command_ReportTryout)(nil),
+		(*Command_PlaceTryout)(nil),
+		(*Command_StartTryout)(nil),
+		(*Command_DropTryout)(nil),
 		(*Command_Hotfix)(nil),
 		(*Command_ReportHotfix)(nil),
 		(*Command_StartHotfix)(nil),
@@ -7397,14 +7615,14 @@ func file_log_proto_init() {
 		(*Command_KeepHome)(nil),
 	}
 	file_log_proto_msgTypes[1].OneofWrappers = []any{}
-	file_log_proto_msgTypes[44].OneofWrappers = []any{}
+	file_log_proto_msgTypes[45].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

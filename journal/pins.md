@@ -13,7 +13,7 @@ rollout. `fleetwave pin` keeps some hosts on their release while the train goes 
 
 We chose the last. Whatever pinned hosts switch to has succeeded on the others of their stage, and so they are limited to half of the service.
 `Track.Holdings` lists the stages and the pins alike, for the code that asks what hosts run between rollouts. Trying a pull request does need a second
-running rollout, and is not built.
+running rollout: see [tryouts](tryouts.md).
 
 ## When it takes hold
 

@@ -108,6 +108,8 @@ const (
 	ControlPinProcedure = "/fleetwave.v1.Control/Pin"
 	// ControlUnpinProcedure is the fully-qualified name of the Control's Unpin RPC.
 	ControlUnpinProcedure = "/fleetwave.v1.Control/Unpin"
+	// ControlTryProcedure is the fully-qualified name of the Control's Try RPC.
+	ControlTryProcedure = "/fleetwave.v1.Control/Try"
 	// ControlHotfixProcedure is the fully-qualified name of the Control's Hotfix RPC.
 	ControlHotfixProcedure = "/fleetwave.v1.Control/Hotfix"
 	// ControlPublishProcedure is the fully-qualified name of the Control's Publish RPC.
@@ -192,6 +194,8 @@ const (
 	BuildingClaimRevertProcedure = "/fleetwave.v1.Building/ClaimRevert"
 	// BuildingFinishRevertProcedure is the fully-qualified name of the Building's FinishRevert RPC.
 	BuildingFinishRevertProcedure = "/fleetwave.v1.Building/FinishRevert"
+	// BuildingReportTryoutProcedure is the fully-qualified name of the Building's ReportTryout RPC.
+	BuildingReportTryoutProcedure = "/fleetwave.v1.Building/ReportTryout"
 	// BuildingReportHotfixProcedure is the fully-qualified name of the Building's ReportHotfix RPC.
 	BuildingReportHotfixProcedure = "/fleetwave.v1.Building/ReportHotfix"
 )
@@ -251,6 +255,8 @@ type ControlClient interface {
 	Pin(context.Context, *api.PinRequest) (*api.Done, error)
 	// Lets pinned hosts go to the stable release, as soon as no rollout is running.
 	Unpin(context.Context, *api.UnpinRequest) (*api.Done, error)
+	// Has builders build a branch or a pull request, and runs it on a few hosts for a limited time. GetService then has it among its tryouts.
+	Try(context.Context, *api.TryRequest) (*api.TryResponse, error)
 	// Has builders build a branch or a tag, and rolls it out even in a freeze. No commit replaces it until the branch has its change.
 	// GetService then has it among its hotfixes.
 	Hotfix(context.Context, *api.HotfixRequest) (*api.Done, error)
@@ -498,6 +504,12 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(controlMethods.ByName("Unpin")),
 			connect.WithClientOptions(opts...),
 		),
+		try: connect.NewClient[api.TryRequest, api.TryResponse](
+			httpClient,
+			baseURL+ControlTryProcedure,
+			connect.WithSchema(controlMethods.ByName("Try")),
+			connect.WithClientOptions(opts...),
+		),
 		hotfix: connect.NewClient[api.HotfixRequest, api.Done](
 			httpClient,
 			baseURL+ControlHotfixProcedure,
@@ -684,6 +696,7 @@ type controlClient struct {
 	acceptTip        *connect.Client[api.CommitOrder, api.Done]
 	pin              *connect.Client[api.PinRequest, api.Done]
 	unpin            *connect.Client[api.UnpinRequest, api.Done]
+	try              *connect.Client[api.TryRequest, api.TryResponse]
 	hotfix           *connect.Client[api.HotfixRequest, api.Done]
 	publish          *connect.Client[api.PublishRequest, api.Done]
 	listHosts        *connect.Client[api.ListHostsRequest, api.ListHostsResponse]
@@ -990,6 +1003,15 @@ func (c *controlClient) Unpin(ctx context.Context, req *api.UnpinRequest) (*api.
 	return nil, err
 }
 
+// Try calls fleetwave.v1.Control.Try.
+func (c *controlClient) Try(ctx context.Context, req *api.TryRequest) (*api.TryResponse, error) {
+	response, err := c.try.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Hotfix calls fleetwave.v1.Control.Hotfix.
 func (c *controlClient) Hotfix(ctx context.Context, req *api.HotfixRequest) (*api.Done, error) {
 	response, err := c.hotfix.CallUnary(ctx, connect.NewRequest(req))
@@ -1262,6 +1284,8 @@ type ControlHandler interface {
 	Pin(context.Context, *api.PinRequest) (*api.Done, error)
 	// Lets pinned hosts go to the stable release, as soon as no rollout is running.
 	Unpin(context.Context, *api.UnpinRequest) (*api.Done, error)
+	// Has builders build a branch or a pull request, and runs it on a few hosts for a limited time. GetService then has it among its tryouts.
+	Try(context.Context, *api.TryRequest) (*api.TryResponse, error)
 	// Has builders build a branch or a tag, and rolls it out even in a freeze. No commit replaces it until the branch has its change.
 	// GetService then has it among its hotfixes.
 	Hotfix(context.Context, *api.HotfixRequest) (*api.Done, error)
@@ -1505,6 +1529,12 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(controlMethods.ByName("Unpin")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlTryHandler := connect.NewUnaryHandlerSimple(
+		ControlTryProcedure,
+		svc.Try,
+		connect.WithSchema(controlMethods.ByName("Try")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlHotfixHandler := connect.NewUnaryHandlerSimple(
 		ControlHotfixProcedure,
 		svc.Hotfix,
@@ -1719,6 +1749,8 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlPinHandler.ServeHTTP(w, r)
 		case ControlUnpinProcedure:
 			controlUnpinHandler.ServeHTTP(w, r)
+		case ControlTryProcedure:
+			controlTryHandler.ServeHTTP(w, r)
 		case ControlHotfixProcedure:
 			controlHotfixHandler.ServeHTTP(w, r)
 		case ControlPublishProcedure:
@@ -1900,6 +1932,10 @@ func (UnimplementedControlHandler) Pin(context.Context, *api.PinRequest) (*api.D
 
 func (UnimplementedControlHandler) Unpin(context.Context, *api.UnpinRequest) (*api.Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Unpin is not implemented"))
+}
+
+func (UnimplementedControlHandler) Try(context.Context, *api.TryRequest) (*api.TryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Try is not implemented"))
 }
 
 func (UnimplementedControlHandler) Hotfix(context.Context, *api.HotfixRequest) (*api.Done, error) {
@@ -2408,6 +2444,8 @@ type BuildingClient interface {
 	// Waits a few seconds for a culprit to revert.
 	ClaimRevert(context.Context, *api.ClaimRevertRequest) (*api.RevertJob, error)
 	FinishRevert(context.Context, *api.FinishRevertRequest) (*api.Done, error)
+	// Says what has come of one of GetServiceResponse.tryouts_to_build. Its build is claimed with ExtendClaim.
+	ReportTryout(context.Context, *api.TryoutReport) (*api.Done, error)
 	// Says what has come of GetServiceResponse.hotfix_for_builders. Its build is claimed with ExtendClaim.
 	ReportHotfix(context.Context, *api.HotfixReport) (*api.Done, error)
 }
@@ -2459,6 +2497,12 @@ func NewBuildingClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 			connect.WithSchema(buildingMethods.ByName("FinishRevert")),
 			connect.WithClientOptions(opts...),
 		),
+		reportTryout: connect.NewClient[api.TryoutReport, api.Done](
+			httpClient,
+			baseURL+BuildingReportTryoutProcedure,
+			connect.WithSchema(buildingMethods.ByName("ReportTryout")),
+			connect.WithClientOptions(opts...),
+		),
 		reportHotfix: connect.NewClient[api.HotfixReport, api.Done](
 			httpClient,
 			baseURL+BuildingReportHotfixProcedure,
@@ -2476,6 +2520,7 @@ type buildingClient struct {
 	finishCommit   *connect.Client[api.FinishCommitRequest, api.Done]
 	claimRevert    *connect.Client[api.ClaimRevertRequest, api.RevertJob]
 	finishRevert   *connect.Client[api.FinishRevertRequest, api.Done]
+	reportTryout   *connect.Client[api.TryoutReport, api.Done]
 	reportHotfix   *connect.Client[api.HotfixReport, api.Done]
 }
 
@@ -2533,6 +2578,15 @@ func (c *buildingClient) FinishRevert(ctx context.Context, req *api.FinishRevert
 	return nil, err
 }
 
+// ReportTryout calls fleetwave.v1.Building.ReportTryout.
+func (c *buildingClient) ReportTryout(ctx context.Context, req *api.TryoutReport) (*api.Done, error) {
+	response, err := c.reportTryout.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ReportHotfix calls fleetwave.v1.Building.ReportHotfix.
 func (c *buildingClient) ReportHotfix(ctx context.Context, req *api.HotfixReport) (*api.Done, error) {
 	response, err := c.reportHotfix.CallUnary(ctx, connect.NewRequest(req))
@@ -2554,6 +2608,8 @@ type BuildingHandler interface {
 	// Waits a few seconds for a culprit to revert.
 	ClaimRevert(context.Context, *api.ClaimRevertRequest) (*api.RevertJob, error)
 	FinishRevert(context.Context, *api.FinishRevertRequest) (*api.Done, error)
+	// Says what has come of one of GetServiceResponse.tryouts_to_build. Its build is claimed with ExtendClaim.
+	ReportTryout(context.Context, *api.TryoutReport) (*api.Done, error)
 	// Says what has come of GetServiceResponse.hotfix_for_builders. Its build is claimed with ExtendClaim.
 	ReportHotfix(context.Context, *api.HotfixReport) (*api.Done, error)
 }
@@ -2601,6 +2657,12 @@ func NewBuildingHandler(svc BuildingHandler, opts ...connect.HandlerOption) (str
 		connect.WithSchema(buildingMethods.ByName("FinishRevert")),
 		connect.WithHandlerOptions(opts...),
 	)
+	buildingReportTryoutHandler := connect.NewUnaryHandlerSimple(
+		BuildingReportTryoutProcedure,
+		svc.ReportTryout,
+		connect.WithSchema(buildingMethods.ByName("ReportTryout")),
+		connect.WithHandlerOptions(opts...),
+	)
 	buildingReportHotfixHandler := connect.NewUnaryHandlerSimple(
 		BuildingReportHotfixProcedure,
 		svc.ReportHotfix,
@@ -2621,6 +2683,8 @@ func NewBuildingHandler(svc BuildingHandler, opts ...connect.HandlerOption) (str
 			buildingClaimRevertHandler.ServeHTTP(w, r)
 		case BuildingFinishRevertProcedure:
 			buildingFinishRevertHandler.ServeHTTP(w, r)
+		case BuildingReportTryoutProcedure:
+			buildingReportTryoutHandler.ServeHTTP(w, r)
 		case BuildingReportHotfixProcedure:
 			buildingReportHotfixHandler.ServeHTTP(w, r)
 		default:
@@ -2654,6 +2718,10 @@ func (UnimplementedBuildingHandler) ClaimRevert(context.Context, *api.ClaimRever
 
 func (UnimplementedBuildingHandler) FinishRevert(context.Context, *api.FinishRevertRequest) (*api.Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Building.FinishRevert is not implemented"))
+}
+
+func (UnimplementedBuildingHandler) ReportTryout(context.Context, *api.TryoutReport) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Building.ReportTryout is not implemented"))
 }
 
 func (UnimplementedBuildingHandler) ReportHotfix(context.Context, *api.HotfixReport) (*api.Done, error) {

@@ -29,8 +29,10 @@ func exploreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if days && slices.ContainsFunc(with, func(name string) bool { return name != string(explore.Pins) && name != string(explore.Hotfixes) }) {
-				return fmt.Errorf("days draw their own features: only %s and %s can be added", explore.Pins, explore.Hotfixes)
+			if days && slices.ContainsFunc(with, func(name string) bool {
+				return name != string(explore.Pins) && name != string(explore.Tryouts) && name != string(explore.Hotfixes)
+			}) {
+				return fmt.Errorf("days draw their own features: only %s, %s and %s can be added", explore.Pins, explore.Tryouts, explore.Hotfixes)
 			}
 			draw := func(seed uint64) day.Day { return explore.DrawDay(seed, mix) }
 			if days && cmd.Flags().Changed("seed") {

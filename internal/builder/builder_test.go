@@ -55,6 +55,7 @@ type world struct {
 	// onExtend, if set, runs at the next ExtendClaim, which for a revert is just before its push.
 	onExtend func()
 	reverts  []*api.FinishRevertRequest
+	tried    []*api.TryoutReport
 	finished map[string]*api.FinishCommitRequest
 	builds   map[string]string // the bytes of each
 	logs     strings.Builder

@@ -78,6 +78,7 @@ func (b *builder) removeUnusedFolders(listed map[string]*api.GetServiceResponse)
 	for address := range branches {
 		name := b.repositoryName(address)
 		needed[name], followed[name] = true, branches[address]
+		needed[b.repositoryName(tryoutMirrorOf(address))] = true
 	}
 	entries, _ := os.ReadDir(b.dir)
 	b.mu.Lock()

@@ -59,6 +59,7 @@ func (w wording) describeService(s *api.Service) map[string]string {
 		delete(sections["source."], "without_tags")
 		sections["source."]["tags"] = "false"
 	}
+	sections["try."], s.Try = w.describeFields(s.Try), nil
 	hosts := DescribeSelector(s.Hosts)
 	s.Source, s.Run, s.Policy, s.Hosts = nil, nil, nil, nil
 	described := w.describeFields(s)

@@ -37,7 +37,7 @@ func CheckInput(s *api.Service) error {
 	problems := []error{
 		CheckSelector("hosts", s.GetHosts()), CheckSelector("rollout.canary.hosts", s.GetPolicy().GetCanary().GetHosts()),
 		checkPaths("source.in_order", s.GetSource().GetInOrder()), checkEnvironment("run.env", s.Run, variableLayers(s.Run)[0]),
-		checkFiles(s), checkExternal(s.GetSource()),
+		checkFiles(s), checkTryPolicy(s), checkExternal(s.GetSource()),
 		checkShellText("run.command", s.Run.Command, filledInVariables(s.Run)),
 		checkShellText("run.health.command", s.Run.GetHealth().GetCommand(), filledInVariables(s.Run)),
 	}

@@ -51,7 +51,7 @@ type Hosts interface {
 	StableIn(stage int) *api.Release
 	Good() []*api.Release
 	KeptReleases() []*api.Release
-	PinnedReleases() []*api.Release
+	ReleasesOffTrack() []*api.Release
 }
 
 // New returns a branch that has no record until it is told to follow one.

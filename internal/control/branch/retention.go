@@ -78,7 +78,7 @@ func (br *Branch) neededBuilds(queued, spare int) map[string]bool {
 		br.PendingHotfix().GetBuild():              true,
 		br.NextBuild().GetId():                     true,
 	}
-	for _, release := range append(br.hosts.KeptReleases(), br.hosts.PinnedReleases()...) {
+	for _, release := range append(br.hosts.KeptReleases(), br.hosts.ReleasesOffTrack()...) {
 		needed[release.Build] = true
 	}
 	for _, e := range br.interimBases() {

@@ -61,6 +61,8 @@ func (building) ExtendClaim(ctx context.Context, req *api.ExtendClaimRequest) (*
 		extend := t.leader.ExtendClaim
 		if strings.HasPrefix(req.Job, fleet.HotfixJobPrefix) {
 			extend = t.leader.ExtendHotfixClaim
+		} else if strings.HasPrefix(req.Job, fleet.TryoutPrefix) {
+			extend = t.leader.ExtendTryoutClaim
 		}
 		return &api.ExtendClaimResponse{
 			Lost: !extend(t.machine.now(), caller(ctx).Name, req.Service, req.Job),

@@ -58,6 +58,7 @@ type Reporter struct {
 	transport *transport
 
 	commits   commits
+	tried     map[string]*commit   // by id
 	proposals map[string]*proposal // by branch
 	deletion  *deletion
 	// site has the failures of the latest calls, whatever they were about.
@@ -149,12 +150,13 @@ func (r *Reporter) look(svc *api.ServiceRecord, where func(*api.Commit) *api.Get
 	r.recordedTrouble = svc.Forge.GetTrouble()
 	r.commits.look(svc, func(c *api.Commit) status { return statusOf(where(c), r.Source.Forge.Dashboard) })
 	r.lookAtProposals(svc)
+	r.lookAtTryouts(svc)
 	r.lookAtDeletion(svc)
 }
 
 // work does what is most important, until it is time to look again.
 func (r *Reporter) work(ctx context.Context, until time.Time) {
-	tasks := slices.Concat(r.proposalTasks(), r.statusTasks(), r.deletionTasks())
+	tasks := slices.Concat(r.proposalTasks(), r.statusTasks(), r.tryoutTasks(), r.deletionTasks())
 	defer func() { r.behind.Store(r.commits.behind()) }()
 	slices.SortStableFunc(tasks, func(a, b task) int { return cmp.Or(cmp.Compare(a.priority, b.priority), a.since.Compare(b.since)) })
 	for _, t := range slices.DeleteFunc(tasks, func(t task) bool { return !t.retry.due() }) {

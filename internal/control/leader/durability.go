@@ -126,7 +126,7 @@ func (d *durability) stuckPastDeadline(r *api.Rollout) bool {
 	}
 	// A single controller has no other whose disk an intent could wait for. So it can lose any ending that it would not repeat.
 	if d.State.HasOneController() && r.Ending.Cause != api.Cause_CAUSE_UNCONFIRMED {
-		if svc, err := d.State.Service(r.Service); err != nil || svc.EndedIndex > d.durableIndex {
+		if svc, err := d.State.Service(r.Service); err != nil || svc.Owner(r.Id).EndedIndex > d.durableIndex {
 			return false
 		}
 	}
@@ -164,15 +164,19 @@ func (d *durability) tickEvery() time.Duration {
 		if recorded < svc.AcceptedIndex && d.knowsEveryRollout(svc) {
 			return 0
 		}
-		if r := svc.Running(); r != nil {
+		for _, r := range svc.Unsettled() {
+			if accepted := svc.Owner(r.Id).AcceptedIndex; recorded < accepted && accepted <= d.durableIndex {
+				return 0
+			}
 			slack := fleet.Millis(r.Policy.DeadlineMs) - fleet.TimeAllowed(r.Policy)
 			every = min(every, slack/ticksPerSlack)
 		}
-		if (storeless && svc.Running() != nil || len(svc.ProvisionalEndings) > 0) && !d.stuck() {
+		if (storeless && len(svc.Unsettled()) > 0 || len(svc.ProvisionalEndings) > 0) && !d.stuck() {
 			every = min(every, storelessTick)
 		}
 		// Keep the last entry recent enough for Inevitable and mayPublish. The ending may be that of a rollout which was overtaken.
 		if svc.EndedIndex > d.durableIndex && slices.ContainsFunc(svc.Rollouts, d.stuckPastDeadline) ||
+			slices.ContainsFunc(svc.Tryouts, d.hasUndurableEnding) && slices.ContainsFunc(svc.TryoutRollouts(), d.stuckPastDeadline) ||
 			d.stuckOnRollback(svc) && !d.service(svc.Name()).goalPublished(svc) {
 			every = min(every, fleet.PermitLife/4)
 		}
@@ -182,7 +186,7 @@ func (d *durability) tickEvery() time.Duration {
 
 // mayNeedTicks is false for a service that has no rollout under way, and of which the log and the hosts have been told everything.
 func (d *durability) mayNeedTicks(svc *state.Service) bool {
-	underWay := svc.Running() != nil || len(svc.ProvisionalEndings) > 0
+	underWay := len(svc.Unsettled()) > 0 || slices.ContainsFunc(svc.Tryouts, d.hasUndurableEnding)
 	unrecorded := svc.AcceptedIndex > d.State.DurableIndex() || svc.EndedIndex > d.durableIndex
 	return underWay || unrecorded || !d.service(svc.Name()).goalPublished(svc)
 }

@@ -161,6 +161,7 @@ func (l *Leader) Applied(p *Proposal, rejection error) {
 	s.rejections.note(l.Now(), p, rejection)
 	if rejection != nil {
 		s.rollouts.NoteRefused(p.Command)
+		s.rollouts.Tryouts.NoteRefused(p.Command)
 	}
 }
 

@@ -2,16 +2,21 @@ package leader
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/track"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 func (s statusReader) pins(svc *state.Service) (all []*api.PinStatus) {
 	for _, pin := range svc.Pins {
+		if track.IsTryoutPin(pin) {
+			continue
+		}
 		hosts := svc.HostsOfPin(pin)
 		status := svc.DescribePin(pin, hosts)
 		if pin.Release != nil {
@@ -30,8 +35,12 @@ func (s statusReader) explainPins(svc *state.Service, c *api.Commit) string {
 			without.Or(svc.HostsOfPin(pin))
 		}
 	}
-	if without.IsEmpty() {
-		return ""
+	var sentences []string
+	if pinned := s.State.HostNames(roaring.AndNot(without, svc.TryoutHosts())); len(pinned) > 0 {
+		sentences = append(sentences, fmt.Sprintf("Pinned hosts do not get it until `fleetwave unpin %s`: %s.", svc.Name(), fleet.FirstNames(pinned)))
 	}
-	return fmt.Sprintf("Pinned hosts do not get it until `fleetwave unpin %s`: %s.", svc.Name(), fleet.FirstNames(s.State.HostNames(without)))
+	if tried := s.State.HostNames(roaring.And(without, svc.TryoutHosts())); len(tried) > 0 {
+		sentences = append(sentences, fmt.Sprintf("Hosts in a tryout get it once that has ended: %s.", fleet.FirstNames(tried)))
+	}
+	return strings.Join(sentences, " ")
 }

@@ -30,7 +30,9 @@ type rejected struct {
 }
 
 // kindOf names a command's kind. Each cause of a rollback is a kind of its own, so that no other can hold up the one at the deadline.
-func kindOf(cmd *api.Command) string { return fmt.Sprintf("%T %v", cmd.Kind, cmd.GetFail().GetCause()) }
+func kindOf(cmd *api.Command) string {
+	return fmt.Sprintf("%T %v %s", cmd.Kind, cmd.GetFail().GetCause(), cmd.Tryout)
+}
 
 // note takes the result of a proposal. The reason is nil if it was accepted.
 func (r rejections) note(now time.Duration, p *Proposal, reason error) {

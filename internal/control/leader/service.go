@@ -111,8 +111,10 @@ func (s *service) goalPublished(svc *state.Service) bool {
 func (s *service) proposeNext(out *Effects, svc *state.Service) {
 	s.train.Canaries.Observe(svc)
 	own := s.decide(svc)
-	forCanaries, work := s.train.Canaries.Decide(svc)
-	forCanaries = slices.DeleteFunc(forCanaries, func(cmd *api.Command) bool {
+	beside, work := s.train.Canaries.Decide(svc)
+	forTryouts, more := s.rollouts.Tryouts.Decide(svc)
+	beside, work = append(beside, forTryouts...), work.With(more)
+	beside = slices.DeleteFunc(beside, func(cmd *api.Command) bool {
 		held := s.rejections.holdsBack(s.Now(), svc, cmd)
 		own.Wait = cmp.Or(held, own.Wait)
 		return held.What != "" || svc.Loss != nil
@@ -128,7 +130,7 @@ func (s *service) proposeNext(out *Effects, svc *state.Service) {
 	s.permits.suspend(svc.Goal, early)
 	s.permits.keepSuspended(early)
 	s.settleEndings(out, svc)
-	proposals, mayPropose := s.chooseProposals(out, svc, own.Command, forCanaries)
+	proposals, mayPropose := s.chooseProposals(out, svc, own.Command, beside)
 	s.holdsProposals = len(proposals) > 0
 	for _, p := range proposals {
 		p.Command.Service, p.Command.At = svc.Name(), s.Stamp
@@ -138,7 +140,7 @@ func (s *service) proposeNext(out *Effects, svc *state.Service) {
 		if s.Now() < expired {
 			s.WakeAt(svc.Name(), expired)
 		}
-		if s.Now() < expired && !slices.Contains(forCanaries, p.Command) {
+		if s.Now() < expired && !slices.Contains(beside, p.Command) {
 			s.waiting = rollout.Waitf("permits to run out, before the goal changes").Until(expired)
 		}
 		success := p.Command.GetSucceed() != nil
@@ -180,11 +182,13 @@ func (s *service) settleEndings(out *Effects, svc *state.Service) {
 
 // chooseProposals returns what may go to the log next, most urgent first, and whether the log is ready for it. A rollback at
 // the deadline goes alone, and so does an operator's order. The leader's other commands come after those.
-func (s *service) chooseProposals(out *Effects, svc *state.Service, own *api.Command, forCanaries []*api.Command) ([]*Proposal, bool) {
+func (s *service) chooseProposals(out *Effects, svc *state.Service, own *api.Command, beside []*api.Command) ([]*Proposal, bool) {
 	settled := s.goalPublished(svc) && s.durability.knowsEveryRollout(svc)
+	commands := mostUrgentFirst(append([]*api.Command{own}, beside...))
+	overdue, turnBack := s.dueAtDeadline(svc, commands), slices.IndexFunc(commands, svc.TurnsBack)
 	switch {
-	case own.GetFail() != nil && s.Now() >= track.GiveUpAt(svc.Running()):
-		return []*Proposal{{Command: own, decidedOn: svc.ChangedIndex}}, true
+	case overdue != nil:
+		return []*Proposal{{Command: overdue, decidedOn: svc.ChangedIndex}}, true
 	case s.mayYetShowNoLoss(svc):
 	case len(s.orders) > 0 && s.orders[0].Command.GetStartRollout() != nil && (!settled || s.durability.stuck()):
 		// Do not start a rollout until earlier entries are durable. Its rollback at the deadline would be shown without
@@ -196,15 +200,13 @@ func (s *service) chooseProposals(out *Effects, svc *state.Service, own *api.Com
 		return nil, false
 	case len(s.orders) > 0:
 		return []*Proposal{s.orders[0]}, true
-	case s.durability.stuck() && svc.TurnsBack(own):
-		return []*Proposal{{Command: own, decidedOn: svc.ChangedIndex}}, s.goalPublished(svc)
+	case s.durability.stuck() && turnBack >= 0:
+		return []*Proposal{{Command: commands[turnBack], decidedOn: svc.ChangedIndex}}, s.goalPublished(svc)
 	}
 
 	var proposals []*Proposal
-	for _, cmd := range append([]*api.Command{own}, forCanaries...) {
-		if cmd != nil {
-			proposals = append(proposals, &Proposal{Command: cmd, decidedOn: svc.ChangedIndex})
-		}
+	for _, cmd := range commands {
+		proposals = append(proposals, &Proposal{Command: cmd, decidedOn: svc.ChangedIndex})
 	}
 	mayPropose := s.durability.mayDecide() && settled
 	if own != nil && !mayPropose {

@@ -33,6 +33,7 @@ type StatusMark struct {
 	traffic                                                rollout.TrafficMark
 	sourceProblem, hostShortage, gates, refusedStep        string
 	shortage                                               *api.Shortage
+	tryouts                                                string
 	liveCanaryGroups                                       int
 	stuckSince                                             time.Duration
 	unreturned, countable, stragglers                      uint64
@@ -46,7 +47,7 @@ func (s statusReader) Mark(svc *state.Service) StatusMark {
 	return StatusMark{
 		changedIndex: svc.ChangedIndex, reportsVersion: s.Reports.VersionOf(svc.Name()), presenceVersion: s.presenceVersionFor(svc),
 		members: svc.Members().GetCardinality(), waiting: live.waiting, overdue: live.rollouts.Rollbacks.OverdueSet(),
-		traffic:       live.rollouts.MarkOfTraffic(svc),
+		traffic: live.rollouts.MarkOfTraffic(svc), tryouts: live.rollouts.Tryouts.Mark(svc),
 		sourceProblem: s.Builds.SourceProblem(s.Now(), svc), hostShortage: live.train.HostShortage(svc),
 		liveCanaryGroups: live.train.Canaries.LiveGroups(), gates: live.train.GateMark(svc), refusedStep: live.rejections.repeated(s.Now()),
 		stuckSince: s.Tracker(svc.Name()).StuckSince(svc), unreturned: s.Unreturned(svc, anyRelease).GetCardinality(), leaderIsNew: s.IsNew(),
@@ -84,6 +85,7 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 	status.After, status.Followers, status.Stranded = svc.Spec.After, fleet.FirstNames(svc.Followers), svc.Stranded()
 	status.LacksReplace, status.Pins = svc.LacksReplace(), s.pins(svc)
 	status.Hotfixes = svc.DescribeHotfixes()
+	status.Tryouts = live.rollouts.Tryouts.Describe(svc)
 	s.addWhatWaitsDoNotShow(status, svc)
 	s.addTurns(status, svc)
 	if s.Now() > s.Began+buildqueue.LostAfter {

@@ -85,7 +85,7 @@ func (k Keeper) recallLost(last *api.Goal, decided *api.Stamp) {
 		k.RecallRelease(wave.Release, fleet.EncodeHosts(k.HostsIn(stage)), decided)
 	}
 	for _, a := range append(slices.Clone(last.Assignments), &api.Assignment{Release: last.Stable}) {
-		stillPinned := k.Pinned().Intersects(fleet.Hosts(a.Hosts)) && strings.HasPrefix(a.Group, fleet.PinGroupPrefix)
+		stillPinned := k.Pinned().Intersects(fleet.Hosts(a.Hosts)) && strings.HasPrefix(a.Group, fleet.PinGroupPrefix) && !fleet.HasCandidate(last, a)
 		if a.Release != nil && !fleet.IsCanaryGroup(a.Group) && !stillPinned && !isSettled(a.Release) {
 			k.RecallRelease(a.Release, fleet.EncodeHosts(k.Members()), decided)
 			settled = append(settled, a.Release)

@@ -53,7 +53,7 @@ func (k Keeper) AwaitOperator() bool {
 func (k Keeper) CheckNoLoss(cmd *api.Command) error {
 	switch cmd.Kind.(type) {
 	case *api.Command_StartRollout, *api.Command_Restart, *api.Command_Rollback, *api.Command_Steer, *api.Command_Thaw, *api.Command_Pin, *api.Command_Unpin,
-		*api.Command_Hotfix:
+		*api.Command_Hotfix, *api.Command_Try:
 		if k.Loss != nil {
 			return rejection.Conflictf("the controllers may have lost decisions about %s: first say what its hosts are to run, with `fleetwave keep %[1]s`", k.Name())
 		}
@@ -115,6 +115,7 @@ func (k Keeper) endLoss(cmd *api.Command, req *api.KeepRequest) error {
 	if r := k.Running(); r != nil && (!nothingLost || k.registry.FleetTime() >= track.GiveUpAt(r)) {
 		k.interrupt(cmd)
 	}
+	k.StopTryouts(cmd.Decided, whyForgotten)
 	k.skipLostSequences(cmd.LastGoal)
 	barred := k.barWithdrawn(last)
 	oldBars := len(k.OldBars)

@@ -109,7 +109,7 @@ func hidesItsLookBack(q fleet.Query) bool { return q.Unreadable != "" && !q.Only
 // select its hosts cannot tell them from those that run the same build under new settings.
 func (p *progress) comparesWithThePast(i int) bool {
 	blind := p.Release.Build == p.Previous.GetBuild() && p.Policy.Comparisons[i].MaxRatio != nil && !p.comparisons[i].query.ByHosts
-	return blind || track.InLastWave(p.Rollout)
+	return blind || !p.hasOldHosts()
 }
 
 // cohortAtBaseline describes the healthy hosts as they were then. The wall clock that gave that time may have been another leader's, or

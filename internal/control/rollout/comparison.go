@@ -218,7 +218,7 @@ func (p *progress) completeAnalysis(i int, a *Analysis) {
 	switch figure := p.figure(i); {
 	case figure.GetReleaseWasDown():
 	case !p.comparesWithThePast(i):
-		a.Old = p.cohort(p.Previous, p.oldHosts())
+		a.Old = p.oldCohort()
 	case figure != nil || a.MaxRatio == nil:
 		a.Old = p.cohortAtBaseline(figure)
 	}

@@ -36,6 +36,13 @@ type Decision struct {
 	AgainWithin time.Duration
 }
 
+// With returns a decision that also asks for the work of another, and to be made again when that must be.
+func (d Decision) With(other Decision) Decision {
+	d.Challenges, d.Analyses = append(d.Challenges, other.Challenges...), append(d.Analyses, other.Analyses...)
+	d.AgainWithin = Sooner(d.AgainWithin, other.AgainWithin)
+	return d
+}
+
 // A Wait says what a service is waiting for.
 type Wait struct {
 	What string        // completes the sentence "Waiting for ..."

@@ -91,7 +91,7 @@ func (d *deferrals) mayHaveInheritedRisk(svc *state.Service) bool {
 func (d *deferrals) withholds(svc *state.Service, want *api.Activation) bool {
 	isCandidate := svc.Running() != nil && want.Release == svc.Running().Release.Id && want.Release != svc.Running().Previous.GetId()
 	hasYetToLook := d.next.look == 0 && fleet.KeepsReplicas(svc.TurnPolicy())
-	return (hasYetToLook || d.last().atRisk) && (isCandidate || want.Group == fleet.DrainedGroup)
+	return (hasYetToLook || d.last().atRisk) && (isCandidate || svc.IsTried(want.Release) || want.Group == fleet.DrainedGroup)
 }
 
 func (d *deferrals) takeBack(svc *state.Service) turnChanges {

@@ -10,7 +10,6 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/track"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -44,7 +43,7 @@ func (p *progress) figure(i int) *api.Figure {
 
 // settleBaseline returns the baseline to record with the next wave, if one is to be. Otherwise it may say what that wave must wait for.
 func (p *progress) settleBaseline() (*api.Baseline, Decision) {
-	if len(p.comparisons) == 0 || p.Previous == nil || baselineOf(p.svc, p.Rollout) != nil {
+	if len(p.comparisons) == 0 || p.Previous == nil || p.TryoutOf != "" || baselineOf(p.svc, p.Rollout) != nil {
 		return nil, Decision{}
 	}
 	if held := p.waitForMarksToClear(p.svc, p.StageIndex, p.Policy); held.What != "" {
@@ -135,7 +134,7 @@ func (p *progress) whyIncomparable() string {
 			continue
 		}
 		switch c, figure := p.comparisons[i], p.figure(i); {
-		case figure == nil && (track.InLastWave(p.Rollout) || p.comparesWithThePast(i)):
+		case figure == nil && p.comparesWithThePast(i):
 			return fmt.Sprintf("it began without a figure of the stable build for the comparison %s, and it is too late to take one", spec.Name)
 		case figure != nil && figure.Value == nil && c.oneSidedInARow >= badFindings:
 			return fmt.Sprintf("the comparison %s cannot be made: %s. If no series means zero, add `or vector(0)` to that part of the query; "+

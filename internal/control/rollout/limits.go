@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/control/track"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -68,7 +67,7 @@ func (p *progress) awaitsCheckAlone(c *limitCheck) bool {
 
 func (p *progress) awaitsCheckBeside(c *limitCheck) bool {
 	ofNew := p.comparisons[c.index]
-	return ofNew.badInARow > 0 && !track.InLastWave(p.Rollout) && (c.beside.answered == nil || c.beside.answered.asked < ofNew.answered.asked)
+	return ofNew.badInARow > 0 && p.hasOldHosts() && (c.beside.answered == nil || c.beside.answered.asked < ofNew.answered.asked)
 }
 
 // checkedComparison is failedComparison, once the old hosts have been asked too.
@@ -89,7 +88,7 @@ func (p *progress) dueLimitChecks() (due []*Analysis) {
 			continue
 		}
 		if owner.running == nil {
-			old := p.cohort(p.Previous, p.oldHosts())
+			old := p.oldCohort()
 			owner.running = &Analysis{
 				Comparison: c.limit, Service: p.Service, Rollout: p.Id, Wave: max(1, len(p.Waves)), Window: window,
 				New: old, Old: old, owner: owner, asked: p.Now(),

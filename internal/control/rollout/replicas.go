@@ -61,7 +61,7 @@ func (cached *perLook[T]) get(r *replicas, decide func() T) T {
 }
 
 func (r *replicas) hasTurns(svc *state.Service) bool {
-	onRecord := svc.Turns != nil || svc.DeferredHosts != nil || svc.DrainedHosts != nil
+	onRecord := svc.Turns != nil || svc.TryoutsTakeTurns() || svc.DeferredHosts != nil || svc.DrainedHosts != nil
 	return onRecord || fleet.BoundsSwitching(svc.TurnPolicy()) || !svc.ToDrain().IsEmpty()
 }
 
@@ -104,7 +104,7 @@ func (r *replicas) look(svc *state.Service) {
 		switching = r.switching.hosts.Clone()
 	}
 	if r.goal == nil || !r.HadTimeForReports() { // An earlier leader may have given any host a turn.
-		switching.Or(roaring.Or(roaring.And(svc.Drained(), present), roaring.And(svc.Counted(), now.holding)))
+		switching.Or(roaring.Or(roaring.And(svc.Drained(), present), roaring.And(roaring.Or(svc.Counted(), svc.TryoutHosts()), now.holding)))
 	}
 	now.steady.AndNot(r.noteRejoining(svc, now))
 	r.witnesses.review(r.Now()-proofLife(fleet.Count(now.members)), now.steady)

@@ -15,6 +15,7 @@ import (
 type Tracker struct {
 	*Term
 	Rollbacks Rollbacks
+	Tryouts   Tryouts
 	silence   silenceTracker
 	abandoned abandonment
 	// leftBehind follows the hosts that have only an old release.
@@ -32,7 +33,7 @@ type Tracker struct {
 // Tracker returns the Tracker of a service.
 func (t *Term) Tracker(service string) *Tracker {
 	if t.trackers[service] == nil {
-		t.trackers[service] = &Tracker{Term: t, Rollbacks: Rollbacks{Term: t}, silence: silenceTracker{Term: t}}
+		t.trackers[service] = &Tracker{Term: t, Rollbacks: Rollbacks{Term: t}, Tryouts: Tryouts{Term: t}, silence: silenceTracker{Term: t}}
 		replicas := &replicas{Term: t}
 		t.trackers[service].replicas, t.trackers[service].deferrals.replicas = replicas, replicas
 	}

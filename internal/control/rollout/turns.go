@@ -19,7 +19,8 @@ type turnChoice struct{ chosen, needed, deferred *roaring.Bitmap }
 
 // budgetOfTurns is the budget for the stages in which hosts take turns.
 func (t *Term) budgetOfTurns(svc *state.Service, total *api.Amount, bounds []fleet.LabelBound, unavailable *roaring.Bitmap) *turnBudget {
-	return t.Tracker(svc.Name()).replicas.budget(total, bounds, roaring.AndNot(t.stagesTakingTurns(svc), svc.Canaries()), unavailable)
+	whole := roaring.AndNot(t.stagesTakingTurns(svc), svc.Main().Canaries())
+	return t.Tracker(svc.Name()).replicas.budget(total, bounds, whole, roaring.Or(unavailable, t.downOnOtherTracks(svc)))
 }
 
 // first returns up to n hosts of a set.
@@ -122,8 +123,8 @@ func (p *progress) nextTurn() (Decision, bool) {
 // stagesTakingTurns returns the hosts of every stage in which hosts take turns. A bound that is a share is a share of these.
 func (t *Term) stagesTakingTurns(svc *state.Service) *roaring.Bitmap {
 	all, taking := roaring.New(), roaring.Or(fleet.Hosts(svc.Turns.Waiting), fleet.Hosts(svc.Turns.Admitted))
-	for stage := range svc.Stages {
-		if hosts := svc.HostsPlacedIn(stage); hosts.Intersects(taking) {
+	for stage := range svc.Main().Stages {
+		if hosts := svc.Main().HostsPlacedIn(stage); hosts.Intersects(taking) {
 			all.Or(hosts)
 		}
 	}

@@ -28,7 +28,7 @@ func (t *Term) NextTurnBack(svc *state.Service) Decision {
 		lingering.Or(roaring.And(waiting, t.Reports.Hosts(svc.Name(), api.Fact_KIND_HEALTHY, release)))
 	}
 	switching := roaring.Or(roaring.And(admitted, svc.CountedOrPinned()), roaring.And(roaring.Or(admitted, waiting), t.Reports.Present()))
-	live := t.Tracker(svc.Name())
+	live := t.trackerOf(svc)
 	switching.And(roaring.AndNot(svc.Members(), roaring.Or(svc.Drained(), live.replicas.steady)))
 	switching.AndNot(roaring.Or(lingering, t.reportedOfStable(svc, api.Fact_KIND_HEALTHY, (*api.Release).GetId)))
 
@@ -93,12 +93,13 @@ func (t *Term) allAccountedFor(hosts *roaring.Bitmap) bool {
 // boundsBack returns the bounds of a rollback, with so many replicas kept at most. A host that starts the stable release beside its
 // program goes on serving, and so is not kept on a bad build for its shard's sake.
 func boundsBack(svc *state.Service, mostKept int) []fleet.LabelBound {
+	main := svc.Main()
 	stopsFirst := func(r *api.Release) bool { return r.GetRun().GetReplace() == api.Run_REPLACE_STOP_FIRST }
 	leftByStop := func(recall *api.Recall) bool {
-		return slices.Contains(svc.Turns.GetLeaving(), recall.Release) && stopsFirst(svc.Rollout(recall.Rollout).GetRelease())
+		return slices.Contains(svc.Turns.GetLeaving(), recall.Release) && stopsFirst(main.Rollout(recall.Rollout).GetRelease())
 	}
-	orderedOut := svc.Goal.GetStopFirstThrough() != 0 || svc.Goal.GetForbidsSharing()
-	if !orderedOut && !slices.ContainsFunc(fleet.Releases(svc.Goal), stopsFirst) && !slices.ContainsFunc(svc.Recalls, leftByStop) {
+	orderedOut := main.Goal.GetStopFirstThrough() != 0 || main.Goal.GetForbidsSharing()
+	if !orderedOut && !slices.ContainsFunc(fleet.Releases(main.Goal), stopsFirst) && !slices.ContainsFunc(main.Recalls, leftByStop) {
 		mostKept = 0
 	}
 	bounds := fleet.LabelBounds(svc.Spec.Policy)

@@ -98,7 +98,7 @@ func (g *guards) guardGoal(record *records.Record, service string, goal *api.Goa
 // updateGuards follows the changes to some of a service's fields. rolloutsBefore is how its rollouts were encoded before those.
 func (e *Encoder) updateGuards(name string, svc *api.ServiceRecord, changed map[protoreflect.Name]bool, rolloutsBefore *encodedField) {
 	g := &e.services[name].guards
-	if !g.checked || changed["rollouts"] || changed["provisional_endings"] {
+	if !g.checked || changed["rollouts"] || changed["tryouts"] || changed["provisional_endings"] {
 		e.replaceGuards(g, endingKind, e.endingGuards(name, svc, rolloutsBefore))
 	}
 	if !g.checked || changed["bars"] || changed["old_bars"] {
@@ -115,7 +115,7 @@ func (e *Encoder) updateGuards(name string, svc *api.ServiceRecord, changed map[
 func (e *Encoder) endingGuards(name string, svc *api.ServiceRecord, before *encodedField) map[string]*records.Record {
 	wanted, find := make(map[string]*records.Record, len(svc.Rollouts)), before.finder()
 	var storedEndings map[string]*api.Ending // decoded only if one seems to have changed
-	for _, r := range svc.Rollouts {
+	for _, r := range rolloutsOfAllTracks(svc) {
 		k := key{endingKind, name, r.Id}.String()
 		stored := e.table.Get(k)
 		if place, found := find(r); found && before.fixed[place] && stored != nil {
@@ -125,7 +125,7 @@ func (e *Encoder) endingGuards(name string, svc *api.ServiceRecord, before *enco
 		guard := &records.Record{Items: [][]byte{digestOf(e.marshal(e.scratch[:0], r.Ending))}, Final: isSettled(svc, r)}
 		seemsChanged := stored != nil && stored.Final && !slices.EqualFunc(stored.Items, guard.Items, bytes.Equal)
 		if seemsChanged && storedEndings == nil {
-			storedEndings = endingsIn(e.table.Items(before.key))
+			storedEndings = endingsIn(slices.Concat(e.table.Items(before.key), e.table.Items(e.services[name].fields[tryoutsField.Number()].key)))
 		}
 		if seemsChanged && proto.Equal(storedEndings[r.Id], r.Ending) {
 			guard.Items = stored.Items // Another version has encoded it differently.
@@ -135,11 +135,19 @@ func (e *Encoder) endingGuards(name string, svc *api.ServiceRecord, before *enco
 	return wanted
 }
 
-// endingsIn decodes the record of a service's rollouts, and returns their endings by id.
+func rolloutsOfAllTracks(svc *api.ServiceRecord) []*api.Rollout {
+	rollouts := slices.Clip(svc.Rollouts)
+	for _, t := range svc.Tryouts {
+		rollouts = append(rollouts, t.Track.GetRollouts()...)
+	}
+	return rollouts
+}
+
+// endingsIn decodes the records of a service's rollouts and tryouts, and returns their endings by id.
 func endingsIn(items [][]byte) map[string]*api.Ending {
 	stored, endings := &api.ServiceRecord{}, map[string]*api.Ending{}
 	_ = merge(stored, items) // The state was decoded from them.
-	for _, r := range stored.Rollouts {
+	for _, r := range rolloutsOfAllTracks(stored) {
 		endings[r.Id] = r.Ending
 	}
 	return endings

@@ -36,6 +36,7 @@ var (
 	servicesField = fleetFields.ByName("services")
 	goalField     = serviceFields.ByName("goal")
 	rolloutsField = serviceFields.ByName("rollouts")
+	tryoutsField  = serviceFields.ByName("tryouts")
 )
 
 // A key names a record. Of owner and name, a record of the fleet's has only name, and a node's only owner.

@@ -63,7 +63,10 @@ func (s nodeEffects) LosingMostTo(hosts *roaring.Bitmap) (names []string) {
 }
 
 func (s nodeEffects) Uncount(hosts *roaring.Bitmap) {
-	s.changeEach(func(svc *Service) bool { return svc.editTrack().Uncount(hosts) })
+	s.changeEach(func(svc *Service) bool {
+		inTryouts := svc.editTrack().UncountInTryouts(hosts)
+		return svc.editTrack().Uncount(hosts) || inTryouts
+	})
 }
 
 func (s nodeEffects) Recount(hosts *roaring.Bitmap) {

@@ -108,7 +108,7 @@ func (svc *Service) Notification(notice *api.Notice) *api.Notification {
 	}
 	message := &api.Notification{
 		Type: notice.Type, Service: svc.Name(), Dropped: notice.Dropped, Canary: notice.Canary, Incident: notice.Incident,
-		Culprit: notice.Culprit, LandAgain: notice.LandAgain, Pin: notice.Pin,
+		Culprit: notice.Culprit, LandAgain: notice.LandAgain, Pin: notice.Pin, Tryout: notice.Tryout,
 	}
 	if notice.Canary == nil && notice.Commit != "" && notice.Culprit == nil { // Version 0.3.0 stored it, and no command has come since.
 		message.Culprit, message.LandAgain = svc.CommitByID(notice.Commit), LandAgain(svc.RevertedWith(notice.Commit))

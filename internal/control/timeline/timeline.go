@@ -150,7 +150,7 @@ func recent[T any](c *collector, list []T, began, ended func(T) *api.Stamp) []T 
 
 func (c *collector) addRollouts(svc *state.Service) {
 	ended := func(r *api.Rollout) *api.Stamp { return r.Ending.GetEnded() }
-	for _, r := range recent(c, svc.Rollouts, (*api.Rollout).GetAccepted, ended) {
+	for _, r := range slices.Concat(recent(c, svc.Rollouts, (*api.Rollout).GetAccepted, ended), svc.TryoutRollouts()) {
 		add := func(at *api.Stamp, kind string, text func() string) {
 			c.add(at, func() *api.Event {
 				return &api.Event{Service: r.Service, Kind: kind, Rollout: r.Id, Build: r.Release.GetBuild(), Text: text()}
@@ -170,6 +170,8 @@ func describeBeginning(r *api.Rollout) string {
 	hosts := countHosts(int(r.HostCount)) + fleet.Suffix(" in stage ", r.Stage)
 	if fleet.IsRestart(r) {
 		return fmt.Sprintf("rollout %s began to restart %s", r.Id, hosts)
+	} else if r.TryoutOf != "" {
+		return fmt.Sprintf("tryout %s of %s began, for %s", r.Id, r.TryoutOf, hosts)
 	}
 	commit := fleet.Short(cmp.Or(r.Release.GetBuiltFrom(), r.Release.GetCommit()))
 	return fmt.Sprintf("rollout %s began, for %s: %s%s", r.Id, hosts, fleet.DescribeRelease(r.Release, r.Previous), fleet.Suffix(", of commit ", commit))
@@ -177,6 +179,8 @@ func describeBeginning(r *api.Rollout) string {
 
 func describeEnding(r *api.Rollout) string {
 	switch {
+	case r.TryoutOf != "":
+		return fmt.Sprintf("tryout %s of %s ended, and its hosts were sent back: %s", r.Id, r.TryoutOf, r.Ending.Reason)
 	case r.Ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED:
 		return fmt.Sprintf("rollout %s succeeded on %d of %s", r.Id, r.Ending.HealthyCount, countHosts(int(r.HostCount)))
 	case fleet.IsRestart(r):

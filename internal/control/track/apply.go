@@ -5,7 +5,15 @@ import "github.com/fleetwave/fleetwave/api"
 // Apply carries out a command about rollouts, stages or hosts, and passes any other on to the branch. It returns the rollout that
 // the command has started, steered or undone, if any. Tidy must follow a command that it has not rejected.
 func (tr Editor) Apply(cmd *api.Command) (*api.Rollout, error) {
+	if cmd.Tryout != "" && tr.main == nil {
+		return nil, tr.applyToTryout(cmd)
+	}
 	switch kind := cmd.Kind.(type) {
+	case *api.Command_Try:
+		id, err := tr.orderTryout(cmd, kind.Try)
+		return &api.Rollout{Id: id}, err // Its rollout will have that id.
+	case *api.Command_ReportTryout:
+		return nil, tr.reportTryout(kind.ReportTryout)
 	case *api.Command_Depart:
 		return tr.depart(kind.Depart)
 	case *api.Command_RollOutSettings:
@@ -19,6 +27,9 @@ func (tr Editor) Apply(cmd *api.Command) (*api.Rollout, error) {
 		}
 		return tr.rotate(kind.Rotate)
 	case *api.Command_StartRollout:
+		if err := tr.checkNotOnlyTried(kind.StartRollout); err != nil {
+			return nil, err
+		}
 		return tr.shipOnOrder(cmd, kind.StartRollout)
 	case *api.Command_Restart:
 		return nil, tr.orderRestart(cmd, kind.Restart)
@@ -97,6 +108,7 @@ func (tr Editor) Tidy() {
 	tr.ForgetOldRollouts(keptRollouts)
 	tr.forgetOldChanges()
 	tr.editBranch().Review(tr.deriveSettings())
+	tr.tendTryouts()
 }
 
 // Derive works out what the rules make of the record, and does not change it. Only a leader does so. The record may not have been

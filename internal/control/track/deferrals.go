@@ -27,7 +27,7 @@ func CheckShardKeys(spec *api.Service, version uint32) error {
 }
 
 // Deferred returns the hosts that need a turn before they stop a healthy program.
-func (tr *Track) Deferred() *roaring.Bitmap { return fleet.Hosts(tr.DeferredHosts) }
+func (tr *Track) Deferred() *roaring.Bitmap { return fleet.Hosts(tr.Main().DeferredHosts) }
 
 // TurnPolicy returns the policy whose bounds are in force.
 func (tr *Track) TurnPolicy() *api.Policy {

@@ -25,10 +25,10 @@ func (tr *Track) ToDrain() *roaring.Bitmap {
 
 // Drained returns the members that have had their turn to drain. The caller must not change the set.
 func (tr *Track) Drained() *roaring.Bitmap {
-	if tr.DrainedHosts == nil {
+	if tr.Main().DrainedHosts == nil {
 		return noHosts
 	}
-	return roaring.And(fleet.Hosts(tr.DrainedHosts), tr.Members())
+	return roaring.And(fleet.Hosts(tr.Main().DrainedHosts), tr.Members())
 }
 
 // IsMostlyDrainedWith reports whether an order to drain some hosts would stop more of the members than before, and over half.

@@ -8,8 +8,11 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// Members returns the hosts that a service selects. The caller must not change the set.
+// Members returns the hosts that a service selects or, on a tryout's track, those of its pin. The caller must not change the set.
 func (tr *Track) Members() *roaring.Bitmap {
+	if tr.main != nil {
+		return tr.members
+	}
 	mustChoose := false
 	for _, n := range tr.nodesNewTo() {
 		if n.Role == api.Role_ROLE_HOST {

@@ -35,7 +35,7 @@ func (tr *Track) recordedReleases(yield func(string, *api.Release) bool) {
 			return
 		}
 	}
-	for _, r := range slices.Backward(tr.Rollouts) {
+	for _, r := range slices.Backward(slices.Concat(tr.TryoutRollouts(), tr.Rollouts)) {
 		if !yield(r.Release.GetId(), r.Release) || !yield(r.Previous.GetId(), r.Previous) {
 			return
 		}

@@ -28,7 +28,10 @@ func (tr Editor) pin(by string, req *api.PinRequest) error {
 	}
 	canaries := fleet.FirstNames(tr.registry.HostNames(roaring.And(hosts, tr.outOfCountAsCanaries())))
 	hosts = roaring.AndNot(roaring.And(hosts, tr.Members()), tr.outOfCountAsCanaries())
-	if err := tr.checkMayPin(hosts, subject); err != nil {
+	if tried := roaring.And(hosts, tr.TryoutHosts()); !tried.IsEmpty() {
+		return rejection.Conflictf("a tryout has %s: pin other hosts, or wait until `fleetwave status %s` no longer names these",
+			fleet.FirstNames(tr.registry.HostNames(tried)), tr.Name())
+	} else if err := tr.checkMayPin(hosts, subject); err != nil {
 		return err
 	}
 	var added []*api.Pin
@@ -115,7 +118,7 @@ func (tr Editor) unpin(by string, req *api.UnpinRequest) error {
 		}
 	}
 	pins := slices.DeleteFunc(slices.Clone(tr.Pins), func(pin *api.Pin) bool {
-		return req.Pin != "" && req.Pin != pin.Id || !hosts.Intersects(fleet.Hosts(pin.Hosts))
+		return IsTryoutPin(pin) || req.Pin != "" && req.Pin != pin.Id || !hosts.Intersects(fleet.Hosts(pin.Hosts))
 	})
 	if len(pins) == 0 {
 		return rejection.NotFoundf("%[1]s has no such pin: `fleetwave status %[1]s` lists its pins", tr.Name())

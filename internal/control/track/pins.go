@@ -99,6 +99,7 @@ func (tr *Track) pinAssignments() (assignments []*api.Assignment) {
 		if !slices.ContainsFunc(tr.prefetches(), func(p *api.Stage) bool { return p.Build == pin.Release.Build }) {
 			all.Stage = []*api.Stage{{Build: pin.Release.Build, SizeBytes: pin.Release.SizeBytes, ForGroup: true}}
 		}
+		assignments = append(assignments, tr.tryoutAssignments(pin, all)...)
 		if t := tr.Turns; TakingTurnsBack(t) && fleet.Hosts(t.Waiting).Intersects(fleet.Hosts(pin.Hosts)) {
 			waiting := fleet.ShallowCopy(all)
 			waiting.Hosts = fleet.EncodeHosts(roaring.And(fleet.Hosts(t.Waiting), fleet.Hosts(pin.Hosts)))
@@ -219,7 +220,9 @@ func (tr Editor) overridePins(rolledBack func(*api.Release) bool) (left []Holdin
 		left, pin.Release = append(left, Holding{hosts, bad}), tr.stableFor(pin)
 		tr.registry.Record(orders.ByTrain, "overrode the pin of %s in %s, since its release of build %s was rolled back",
 			fleet.FirstNames(tr.registry.HostNames(hosts)), tr.Name(), fleet.Short(bad.Build))
-		tr.announcePin("pin.overridden", tr.DescribePin(pin, hosts))
+		if !IsTryoutPin(pin) {
+			tr.announcePin("pin.overridden", tr.DescribePin(pin, hosts))
+		}
 		if pin.Release == nil { // Its stage has none left, so it waits for the next success there.
 			tr.takeOutOfPin(pin, fleet.Hosts(pin.Leaving))
 		}

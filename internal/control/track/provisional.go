@@ -27,7 +27,7 @@ func (tr Editor) SettleEnding(settle *api.SettleEnding) error {
 	default:
 		tr.giveWay(r)
 	}
-	tr.EndedIndex = tr.registry.Index()
+	tr.Owner(r.Id).EndedIndex = tr.registry.Index()
 	return nil
 }
 
@@ -60,13 +60,18 @@ func (tr *Track) GaveWayAt(r *api.Rollout) (at time.Duration, gaveWay bool) {
 	return fleet.Millis(r.Accepted.FleetMs + r.Policy.DeadlineMs), true
 }
 
-// Unsettled returns the rollouts that are running or have a provisional ending, oldest first.
+// Unsettled returns the rollouts that are running or have a provisional ending, on any of the service's tracks.
 func (tr *Track) Unsettled() (rollouts []*api.Rollout) {
 	for _, id := range tr.ProvisionalEndings {
 		rollouts = append(rollouts, tr.Rollout(id))
 	}
 	if r := tr.Running(); r != nil {
 		rollouts = append(rollouts, r)
+	}
+	for _, t := range tr.Tryouts {
+		if isRunning(t) {
+			rollouts = append(rollouts, rolloutOf(t))
+		}
 	}
 	return rollouts
 }
@@ -88,9 +93,11 @@ func repeatableEnding(r *api.Rollout) *api.Ending {
 
 // GiveUp gives a rollout the ending that a lost leader may have shown at its deadline.
 func (tr Editor) GiveUp(r *api.Rollout) {
-	if r.Ending == nil {
+	if t := tr.Tryout(r.Id); t != nil {
+		tr.stopTryout(t, nil, api.Cause_CAUSE_DEADLINE, "")
+	} else if r.Ending == nil {
 		tr.EndRolledBack(tr.registry.Now(), api.Cause_CAUSE_DEADLINE, "")
 	}
 	tr.giveWay(r)
-	tr.EndedIndex = tr.registry.Index()
+	tr.Owner(r.Id).EndedIndex = tr.registry.Index()
 }

@@ -314,6 +314,7 @@ func (tr Editor) withdrawFault(w withdrawal, f fault) {
 			operator, why = "", fmt.Sprintf("rejected in stage %s: %s", w.bad.Stage, w.reason)
 		}
 		tr.editBranch().CancelRounds(fmt.Sprintf("rollout %s was %s", w.bad.Id, why))
+		tr.StopTryouts(w.decided, fmt.Sprintf("rollout %s was %s, and the ref may have its fault", w.bad.Id, why))
 		tr.stopTrain(w.bad, operator, why)
 		if newBuild {
 			tr.editBranch().StartFloor()
@@ -464,11 +465,11 @@ func (tr Editor) RecallRelease(r *api.Release, hosts []byte, decided *api.Stamp)
 
 // RollsBack reports whether a command is of a kind that only takes a release away from hosts.
 func RollsBack(cmd *api.Command) bool {
-	return cmd.GetRollback() != nil || cmd.GetFollowRollback() != nil || cmd.GetFail() != nil || cmd.GetSteer().GetAction() == api.SteerRequest_ACTION_ABORT
+	return cmd.GetRollback() != nil || cmd.GetFollowRollback() != nil || cmd.GetFail() != nil || cmd.GetSteer().GetAction() == api.SteerRequest_ACTION_ABORT || cmd.GetTry().GetEnd()
 }
 
 // TurnsBack reports whether a command gives hosts their turns to follow a rollback.
 func (tr *Track) TurnsBack(cmd *api.Command) bool {
 	_, turn := cmd.GetKind().(*api.Command_LetSwitch)
-	return turn && TakingTurnsBack(tr.Turns) || cmd.GetEndLingering() != nil
+	return turn && TakingTurnsBack(tr.Owner(cmd.Tryout).Turns) || cmd.GetEndLingering() != nil
 }

@@ -235,6 +235,8 @@ func (tr Editor) HideLogins(r *api.Rollout) {
 func (tr *Track) running(id string) (*api.Rollout, error) {
 	if r := tr.Running(); r != nil && r.Id == id {
 		return r, nil
+	} else if t := tr.Tryout(id); isRunning(t) {
+		return nil, rejection.Conflictf("rollout %s is a tryout: end it with `fleetwave try %s %s --end`", id, tr.Name(), t.Tryout.Ref)
 	}
 	return nil, rejection.Conflictf("rollout %s has ended", id)
 }
@@ -362,6 +364,11 @@ func (tr Editor) succeed(cmd *api.Command, success *api.Succeed) error {
 		ending.Missing = append(ending.Missing, &api.MissingHost{
 			Name: tr.registry.Host(number).Name, Reason: cmp.Or(success.Reasons[number], "gave no proof of health"),
 		})
+	}
+	if tr.main != nil { // A tryout's release never becomes a good one, so its hosts go back as from any other ending.
+		tr.RecallRelease(r.Release, fleet.EncodeHosts(tr.Members()), cmd.Decided)
+		tr.end(ending)
+		return nil
 	}
 	tr.end(ending)
 	if fleet.IsRestart(r) {

@@ -327,8 +327,11 @@ func (tr Editor) enterStage(enter *api.EnterStage) (*api.Rollout, error) {
 	return r, nil
 }
 
-// Rollout returns the rollout with that id, or nil.
+// Rollout returns the rollout with that id, which may be a tryout's, or nil.
 func (tr *Track) Rollout(id string) *api.Rollout {
+	if t := tr.Tryout(id); t != nil {
+		return rolloutOf(t)
+	}
 	return lists.At(tr.Rollouts, slices.IndexFunc(tr.Rollouts, func(r *api.Rollout) bool { return r.Id == id }))
 }
 

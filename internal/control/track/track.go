@@ -6,7 +6,8 @@
 //     not among the 99.5% proven healthy;
 //   - no wave opens on a build that is not ready, and no rollout starts on one that is barred;
 //   - a release enters a stage only after its success in the one before, its soak and its approval, and never after a newer one;
-//   - a pinned host keeps its release, unless that is rolled back or one of its secrets is replaced.
+//   - a pinned host keeps its release, unless that is rolled back or one of its secrets is replaced;
+//   - a tryout's release reaches only the hosts of its pin, and never becomes a good one.
 //
 // Commands come in through apply.go. rollouts.go has the life of a rollout, rollback.go its undoing, and goal.go what hosts are told.
 package track
@@ -25,6 +26,8 @@ import (
 type Track struct {
 	*branch.Branch
 	registry *members.Registry
+	// main is the service's own track if this is a tryout's, and otherwise nil.
+	main *Track
 
 	// members, and the canaries among them, are up to date with the directory as of membersVersion.
 	members, canaries *roaring.Bitmap

@@ -127,6 +127,6 @@ func (tr Editor) letSwitch(encoded, deferToo []byte) error {
 	}
 	t.Waiting = fleet.EncodeIfAny(roaring.AndNot(fleet.Hosts(t.Waiting), hosts))
 	t.Admitted = fleet.EncodeIfAny(roaring.Or(fleet.Hosts(t.Admitted), hosts))
-	tr.DeferredHosts = fleet.EncodeIfAny(roaring.Or(roaring.AndNot(tr.Deferred(), hosts), deferred))
+	tr.Main().DeferredHosts = fleet.EncodeIfAny(roaring.Or(roaring.AndNot(tr.Deferred(), hosts), deferred))
 	return nil
 }

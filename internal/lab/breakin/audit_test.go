@@ -114,6 +114,7 @@ func TestEveryCallThatChangesAnythingIsInTheAuditRecord(t *testing.T) {
 		"Keep":       "it follows a restore, and the script restore-keeps reads its record",
 		"Introduce":  "it follows a restore, and the script restore-recovers-a-host reads its record",
 		"Hotfix":     "it needs a branch that has shipped, and the script hotfix reads its record",
+		"Try":        "it needs a branch that has shipped, and the script try reads its record",
 		"Record":     "it is how a restore and an overrule are recorded",
 		"SignIn":     "it changes nothing, and is in the leader's log",
 		"Renew":      "it can change only the caller's own address",

@@ -72,6 +72,8 @@ const (
 	ThawAnyway        Act = "fleetwave thaw --all --ship-again --replace-hotfix"
 	Hotfix            Act = "fleetwave hotfix"
 	EndHotfix         Act = "fleetwave hotfix --end"
+	Try               Act = "fleetwave try"
+	EndTryouts        Act = "fleetwave try --end"
 	Pin               Act = "fleetwave pin"
 	Unpin             Act = "fleetwave unpin"
 	UnpinAll          Act = "fleetwave unpin --all"

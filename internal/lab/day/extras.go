@@ -15,6 +15,9 @@ func (d Day) WithPins() Day { return d.with(0x914, Pin, Pin, Pin, Unpin, Unpin, 
 // WithHotfixes returns the day with orders to ship and end hotfixes between its steps. None is ever merged.
 func (d Day) WithHotfixes() Day { return d.with(0xf1c5, Hotfix, EndHotfix) }
 
+// WithTryouts returns the day with orders to try unmerged code between its steps.
+func (d Day) WithTryouts() Day { return d.with(0x7e57, Try, Try, Try, EndTryouts) }
+
 func (d Day) with(stream uint64, acts ...Act) Day {
 	random := rand.New(rand.NewPCG(d.Seed, stream))
 	var steps []Step

@@ -232,6 +232,10 @@ func (t *Team) request(step Step, sight Sight) told.Request {
 			end.Ref = known[len(known)-1].Ref
 		}
 		return end
+	case Try:
+		return &api.TryRequest{Service: service, Ref: Choose([]string{"pr-1", "pr-2"}, step.Choice), DurationMs: 20_000}
+	case EndTryouts:
+		return &api.TryRequest{Service: service, End: true}
 	case Pin:
 		host := Choose(sight.Hosts, step.Choice)
 		return about(host, &api.PinRequest{Service: service, Hosts: hostCalled(host), Reason: reason})

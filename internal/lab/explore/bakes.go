@@ -34,6 +34,10 @@ func (h *host) forgetUnsavedFailures() {
 func (c *checker) hasBaked(h *host, r *api.Rollout) bool {
 	seen := c.watching(r.Id)
 	var bakedUntil time.Duration
+	bake := fleet.Millis(c.w.spec.Policy.BakeMs)
+	if seen.isTryout {
+		bake = fleet.Millis(c.w.service().Tryout(r.Id).Tryout.DurationMs)
+	}
 	for _, s := range c.periods[h] {
 		if s.to = cmp.Or(s.to, c.w.now()); s.release != r.Release.Id {
 			continue
@@ -41,7 +45,7 @@ func (c *checker) hasBaked(h *host, r *api.Rollout) bool {
 		sinceBake := func(at time.Duration) bool { return bakedUntil <= at && at <= s.from }
 		stands := bakedUntil > seen.acceptedAt && slices.ContainsFunc(c.cutAt[h.Name], sinceBake) &&
 			!slices.ContainsFunc(h.failures, func(f failure) bool { return f.release == s.release && sinceBake(f.at) })
-		if s.to-s.from >= fleet.Millis(c.w.spec.Policy.BakeMs)*98/100 {
+		if s.to-s.from >= bake*98/100 {
 			stands, bakedUntil = true, s.to
 		}
 		if stands && s.to >= seen.successAt-freshWithin {

@@ -86,6 +86,7 @@ type watched struct {
 	withdrawnIn uint64
 	// takenBackAt is when its rollback or withdrawal was committed, or zero.
 	takenBackAt time.Duration
+	isTryout    bool
 }
 
 // A period is a time in which a host served one release, healthy and without a break. An open one has no end.
@@ -153,6 +154,9 @@ func (c *checker) Committed(cmd *api.Command, result state.Result) {
 	}
 	c.noteChange(cmd)
 	c.checkPins(cmd)
+	if c.checkTryouts(cmd); cmd.Tryout != "" {
+		return
+	}
 	c.checkHotfixes(cmd)
 	c.checkSecretRollback(cmd)
 	if r := svc.Running(); r != nil && !slices.ContainsFunc(c.rollouts, func(seen *watched) bool { return seen.id == r.Id }) {
@@ -244,21 +248,21 @@ func (c *checker) Shown(t *world.Term, svc *state.Service) {
 	}
 	c.lastShown = mark
 	for _, seen := range c.rollouts {
-		i := slices.IndexFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.Id == seen.id })
-		if i < 0 {
-			if seen.seenRunning && t == w.Log.Current {
+		r := svc.Rollout(seen.id)
+		if r == nil {
+			if forgotten := seen.isTryout && seen.ending != nil; seen.seenRunning && !forgotten && t == w.Log.Current {
 				w.violate("P10", "rollout %s was accepted, and is gone", seen.id)
 			}
 			continue
 		}
-		switch ending := svc.Rollouts[i].Ending; {
+		switch ending := r.Ending; {
 		case ending == nil && seen.ending != nil && t == w.Log.Current:
 			w.violate("P1", "rollout %s had ended as %v, and is running again", seen.id, seen.ending.Outcome)
 		case ending == nil:
 			seen.seenRunning = true
 		default:
 			c.noteEnding(seen, ending)
-			if r := svc.Rollouts[i]; !seen.undone && (ending.Outcome == api.Outcome_OUTCOME_ROLLED_BACK || r.Withdrawal != nil) {
+			if !seen.undone && !seen.isTryout && (ending.Outcome == api.Outcome_OUTCOME_ROLLED_BACK || r.Withdrawal != nil) {
 				seen.undone = true
 				c.noteUndone(r, svc.Spec.Run)
 			}
@@ -418,7 +422,7 @@ func (c *checker) checkTimeLimits() {
 			seen.excused += time.Second
 		}
 	}
-	if r := w.service().Running(); r != nil {
+	for _, r := range slices.DeleteFunc(w.service().Unsettled(), func(r *api.Rollout) bool { return r.Ending != nil }) {
 		seen := c.watching(r.Id)
 		limit := fleet.Millis(r.Policy.DeadlineMs) + seen.excused + electionCost*time.Duration(max(0, w.counts[Elections]-seen.elections-1))
 		// A rollout whose rollback was shown and then lost has ended for all who asked. Shown checks that it stays so.
@@ -462,6 +466,9 @@ func (c *checker) unconverged() string {
 		if seen.seenRunning && seen.ending == nil {
 			return fmt.Sprintf("rollout %s has no ending to show", seen.id)
 		}
+	}
+	if why := c.unconvergedTryout(); why != "" {
+		return why
 	}
 	if svc.Goal.Stable.GetId() != svc.Stable().GetId() {
 		return "the last stage has not had the newest release"

@@ -35,6 +35,8 @@ const (
 	PinsOverridden    = "pinned hosts moved by a rollback"
 	HotfixesShipped   = "hotfixes shipped"
 	HotfixesReplaced  = "trains that replaced a hotfix"
+	TryoutsPassed     = "tryouts that passed"
+	TryoutsFailed     = "tryouts that failed"
 	BarsLifted        = "bars lifted"
 	Merges            = "merge commits"
 	RevertsByHand     = "reverts by hand"

@@ -87,6 +87,9 @@ func (d *dayRun) view() told.View {
 		Head: svc.Head, AcceptedTip: svc.AcceptedTip, Hotfixes: svc.Hotfixes,
 		FileVersion: svc.FileVersion, PendingSettings: svc.PendingSettings(), EarlierReleases: svc.EarlierReleases(), Freeze: svc.FreezeID(),
 	}
+	for _, t := range svc.Tryouts {
+		view.Service.Tryouts = append(view.Service.Tryouts, t.Tryout)
+	}
 	for _, bar := range svc.Bars {
 		view.Service.Barred = append(view.Service.Barred, &api.BarredBuild{Build: bar.Build, Bar: svc.BarID(bar.Build)})
 	}

@@ -141,6 +141,8 @@ func (d *dayRun) command(o told.Order) *api.Command {
 		cmd.Kind = &api.Command_Thaw{Thaw: r.ServiceOrder}
 	case *api.HotfixRequest:
 		cmd.Kind = &api.Command_Hotfix{Hotfix: r}
+	case *api.TryRequest:
+		cmd.Kind = &api.Command_Try{Try: r}
 	case *api.PinRequest:
 		cmd.Kind = &api.Command_Pin{Pin: r}
 	case *api.UnpinRequest:

@@ -61,6 +61,9 @@ func DrawDay(seed uint64, mix Mix) day.Day {
 	if mix[Pins] {
 		plan = plan.WithPins()
 	}
+	if mix[Tryouts] {
+		plan = plan.WithTryouts()
+	}
 	if mix[Hotfixes] {
 		plan = plan.WithHotfixes()
 	}
@@ -121,6 +124,9 @@ func newDayRun(plan day.Day, trace io.Writer) *dayRun {
 	w.startFleet(size, func() error { return nil })
 	if slices.ContainsFunc(plan.Steps, func(step day.Step) bool { return step.Act == day.Hotfix }) {
 		w.prepareHotfixes(0)
+	}
+	if slices.ContainsFunc(plan.Steps, func(step day.Step) bool { return step.Act == day.Try }) {
+		w.prepareTryouts()
 	}
 	for _, name := range day.Operators {
 		d.operators[name] = w.newProcess(&api.Node{Name: name})

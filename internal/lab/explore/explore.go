@@ -67,6 +67,9 @@ func Run(seed uint64, mix Mix, trace io.Writer) Report {
 	if w.populate(w.drawService()); w.has[Hotfixes] {
 		w.prepareHotfixes(0.1)
 	}
+	if w.has[Tryouts] {
+		w.prepareTryouts()
+	}
 
 	w.storm(stormLength, func() {})
 	if w.has[LostHosts] {
@@ -157,6 +160,9 @@ func (w *run) drawService() fleetSize {
 	if w.has[Reverts] { // Sometimes the limit is one that the service will reach.
 		w.spec.Source.OnCulprit, w.spec.Source.MaxRevertsPerHour = api.Source_ON_CULPRIT_REVERT, pick(w, []uint32{2, 100, 100})
 		w.spec.Source.RevertAfterMs = new(pick(w, []int64{0, 0, 5000, 20_000}))
+	}
+	if w.has[Tryouts] {
+		w.spec.Try = &api.TryPolicy{Secrets: true}
 	}
 	if w.has[Stages] {
 		w.spec.Stages = w.drawStages()

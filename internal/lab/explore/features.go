@@ -36,6 +36,8 @@ const (
 	Order Feature = "order"
 	// Pins has operators pin and unpin hosts. A run has it only if it is asked for.
 	Pins Feature = "pins"
+	// Tryouts has operators try unmerged code on a few hosts. A run has it only if it is asked for.
+	Tryouts Feature = "tryouts"
 	// Hotfixes has operators ship refs ahead of the branch. A run has it only if it is asked for.
 	Hotfixes Feature = "hotfixes"
 )
@@ -75,7 +77,7 @@ func (w *run) drawFeatures(seed uint64, mix Mix) {
 		switch f {
 		case GoingBack:
 			w.has[f] = seed%2 == 1
-		case SlowServers, LostHosts, Order, SlowBuilds, Pins, Hotfixes:
+		case SlowServers, LostHosts, Order, SlowBuilds, Pins, Tryouts, Hotfixes:
 		default:
 			w.has[f] = w.chance(0.5)
 		}

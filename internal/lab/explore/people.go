@@ -200,6 +200,9 @@ func (p *people) keepActing() {
 	if p.has[Hotfixes] {
 		add(4, p.orderHotfix)
 	}
+	if p.has[Tryouts] {
+		add(8, p.orderTryout)
+	}
 	if p.has[Pins] {
 		add(5, p.pin)
 		add(2, p.unpin)

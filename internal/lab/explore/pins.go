@@ -48,7 +48,7 @@ func (w *run) endPins() {
 
 // pinnedTo returns the release on which a goal pins a host, or nil.
 func pinnedTo(goal *api.Goal, h *host) *api.Release {
-	if a := fleet.Assign(goal, h.Node); strings.HasPrefix(a.GetGroup(), fleet.PinGroupPrefix) {
+	if a := fleet.Assign(goal, h.Node); strings.HasPrefix(a.GetGroup(), fleet.PinGroupPrefix) && !fleet.IsTryoutGroup(a.Group) {
 		return a.Release
 	}
 	return nil
@@ -63,7 +63,7 @@ func (c *checker) checkPins(cmd *api.Command) {
 	for _, h := range w.hosts {
 		if cmd.GetBeginTerm().GetLostEntries() { // Orders and rollbacks that nobody had been told of may be gone.
 			h.pinnedTo, h.wantedPinned = pinnedTo(svc.Goal, h), slices.ContainsFunc(svc.Pins, func(pin *api.Pin) bool {
-				return fleet.Hosts(pin.Hosts).Contains(h.Number) && !fleet.Hosts(pin.Leaving).Contains(h.Number)
+				return !track.IsTryoutPin(pin) && fleet.Hosts(pin.Hosts).Contains(h.Number) && !fleet.Hosts(pin.Leaving).Contains(h.Number)
 			})
 			continue
 		}

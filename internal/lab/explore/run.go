@@ -62,6 +62,8 @@ type run struct {
 	violations      []string
 	// hotfixes is by id.
 	hotfixes map[string]*hotfix
+	// tryouts has the build of each tryout, by its id. It is nil unless the run has that feature.
+	tryouts map[string]*build
 }
 
 // A pace says how long the service's own work takes, and how its commits get on with each other.

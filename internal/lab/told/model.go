@@ -103,6 +103,7 @@ type Model struct {
 	receipts  []receipt
 	files     files
 	pins      pins
+	tryouts   tryouts
 	hotfixes  hotfixes
 	secrets   map[string]*secret // by name
 	barred    map[string]string  // by build: the rollout for which it was barred
@@ -213,6 +214,7 @@ func (m *Model) follow(e event) {
 		return // Hosts are given none of this.
 	}
 	m.followPins(e)
+	m.followTryouts(e)
 	m.checkSecretsOfGoal(e)
 	m.checkBuildsOfGoal(e)
 	m.stages, m.candidate = nil, proto.CloneOf(e.Running().GetRelease())

@@ -145,7 +145,7 @@ func (a *app) root() *cobra.Command {
 			root.AddCommand(c)
 		}
 	}
-	group("Ship:", a.initCommand(), a.planCommand(), a.applyCommand(), a.secretCommand(), a.shipCommand(), a.hotfixCommand(),
+	group("Ship:", a.initCommand(), a.planCommand(), a.applyCommand(), a.secretCommand(), a.shipCommand(), a.hotfixCommand(), a.tryCommand(),
 		a.publishCommand(), a.watchCommand())
 	group("Inspect:", a.statusCommand(), a.dashboardCommand(), a.whereCommand(), a.historyCommand(), a.showCommand(),
 		a.commitsCommand(), a.hostsCommand(), a.endpointsCommand(), a.eventsCommand(), a.logsCommand(), a.auditCommand(), a.doctorCommand())

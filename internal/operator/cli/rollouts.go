@@ -21,7 +21,7 @@ func (a *app) historyCommand() *cobra.Command {
 	var limit uint32
 	c := command("history [SERVICE]", "List rollouts, newest first",
 		a.connected(func(ctx context.Context, args []string) error {
-			list, err := a.client.ListRollouts(ctx, &api.ListRolloutsRequest{Service: optional(args), Limit: limit})
+			list, err := a.client.ListRollouts(ctx, &api.ListRolloutsRequest{Service: optional(args), Limit: limit, WithTryouts: true})
 			if err != nil {
 				return err
 			}
@@ -72,6 +72,8 @@ func changesNothing(r *api.Rollout) bool {
 
 func outcome(r *api.Rollout) string {
 	switch {
+	case r.TryoutOf != "":
+		return tryoutOutcome(r)
 	case r.Ending == nil && fleet.IsRestart(r):
 		return "restarting: " + phase(r)
 	case r.Ending == nil:
@@ -109,6 +111,9 @@ func (a *app) showCommand() *cobra.Command {
 func (a *app) printRollout(r *api.Rollout) {
 	t := newTable()
 	t.addf("Rollout", "%s of %s, to %s%s", r.Id, r.Service, count(r.HostCount, "host"), inStage(r))
+	if r.TryoutOf != "" {
+		t.addf("Tryout", "of %s, which does not become the stable release", r.TryoutOf)
+	}
 	if fleet.IsRestart(r) {
 		t.add("Restarts", describeRelease(r.Release)+fleet.Suffix(", on the hosts with ", r.RestartSelector))
 	} else {

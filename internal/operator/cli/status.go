@@ -180,6 +180,7 @@ func (a *app) printService(s *api.ServiceStatus, problems []diagnosis.Problem, n
 		t.add("Hotfix", h.Description)
 	}
 	addPins(t, s.Pins)
+	addTryouts(t, s.Tryouts)
 	addDrains(t, s)
 	if s.Excluded != nil {
 		t.add("Excluded", diagnosis.Names(s.Excluded))

@@ -30,6 +30,17 @@ func serviceFields(s *api.Service) fields {
 		"rollout": func(v value) { v.fields(rolloutFields(s.Policy)) },
 		// From 2 to 16 parts of the fleet, which get each release in turn.
 		"stages": sections(&s.Stages, stageFields),
+		// Who may run unmerged code with `fleetwave try`, and with what.
+		"try": section(&s.Try, tryFields),
+	}
+}
+
+func tryFields(t *api.TryPolicy) fields {
+	return fields{
+		// The operators who may, by the names that the audit record gives them. The role `view` is enough for those. Default: only admins.
+		"by": func(v value) { t.By = v.texts() },
+		// Lets unmerged code run although the service has secrets, or runs as root. Default: `false`.
+		"secrets": func(v value) { t.Secrets = v.oneOf("true", "false") == "true" },
 	}
 }
 

@@ -50,6 +50,7 @@ func mountCalls(mux *http.ServeMux) {
 	mux.Handle("POST /api/Thaw", order((*client.Client).Thaw))
 	mux.Handle("POST /api/Hotfix", order((*client.Client).Hotfix))
 	mux.Handle("POST /api/Unpin", order((*client.Client).Unpin))
+	mux.Handle("POST /api/Try", order((*client.Client).Try))
 
 	mux.HandleFunc("POST /api/WhoAmI", whoAmI)
 	mux.HandleFunc("GET /api/status", streamStatus)

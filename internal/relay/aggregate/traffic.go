@@ -30,13 +30,15 @@ func comparedCandidates(goal *api.Goal) (rollouts []string) {
 	return rollouts
 }
 
-// isControl reports whether a candidate is compared with a release. It is with the stable one of its stage. A canary run is also
-// compared with whatever is being rolled out, because on a busy train that may leave no host on the stable release.
+// isControl reports whether a candidate is compared with a release. It is with the stable one of its stage. A canary run or a tryout
+// is also compared with whatever is being rolled out, because on a busy train that may leave no host on the stable release.
 func isControl(goal *api.Goal, candidate, release string) bool {
 	i := slices.IndexFunc(goal.Assignments, func(a *api.Assignment) bool { return a.Release.GetRollout() == candidate })
 	stable, _ := fleet.Good(goal, goal.Assignments[i])
-	rollsOut := func(a *api.Assignment) bool { return !fleet.IsCanaryGroup(a.Group) && a.Release.GetId() == release }
-	return release == stable.GetId() || fleet.IsCanaryGroup(goal.Assignments[i].Group) && slices.ContainsFunc(goal.Assignments, rollsOut)
+	beside := func(a *api.Assignment) bool { return fleet.IsCanaryGroup(a.Group) || fleet.IsTryoutGroup(a.Group) }
+	rollsOut := func(a *api.Assignment) bool { return !beside(a) && a.Release.GetId() == release }
+	movedOn := fleet.IsTryoutGroup(goal.Assignments[i].Group) && release == goal.Stable.GetId() // Its own hosts' stable release stays.
+	return release == stable.GetId() || movedOn || beside(goal.Assignments[i]) && slices.ContainsFunc(goal.Assignments, rollsOut)
 }
 
 func (r *Relay) takeTraffic(now time.Duration, h *Host, reports []*api.HostTraffic) error {

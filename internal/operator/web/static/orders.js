@@ -94,6 +94,10 @@ const orders = {
     label: 'End the hotfix', method: 'Hotfix', role: 'ROLE_ADMIN', request: ({service, hotfix}) => ({service, hotfix, end: true}),
     explain: ({ref}) => [`If ${ref} has yet to ship, it is called off. Otherwise the next commit replaces it, even if that lacks its change.`],
   },
+  endTryout: {
+    label: 'End the tryout', method: 'Try', request: ({service, tryout}) => ({service, ref: tryout, end: true}),
+    explain: () => ['Its hosts go back to the release that they ran before, and then follow rollouts again.'],
+  },
   unpin: {
     label: 'Unpin', method: 'Unpin', request: ({service, pin}) => ({service, pin}), outcome: ({hosts}) => hosts,
     explain: ({hosts}) => [`This lets ${hosts} go to the stable release, as soon as no rollout is running, and follow rollouts again.`],
@@ -147,7 +151,7 @@ const unattended = new Set();
 
 export function askForReason(button) {
   const order = orders[button.dataset.order], subject = JSON.parse(button.dataset.subject);
-  const name = `${order.label}${['LiftBar', 'Approve', 'Hotfix'].includes(order.method) ? ' for' : ''} ${subject.service ?? subject.controller ?? subject.host}`;
+  const name = `${order.label}${['LiftBar', 'Approve', 'Try', 'Hotfix'].includes(order.method) ? ' for' : ''} ${subject.service ?? subject.controller ?? subject.host}`;
   pending = {name, method: order.method, request: {key: crypto.randomUUID(), ...order.request(subject)}};
   show($('confirm-title'), `${name}?`);
   show($('confirm-text'), order.explain(subject).map(paragraph => h('p', paragraph)));

@@ -29,7 +29,7 @@ export function servicePage({status, problems, rollout, detail, shipped, now}) {
   return [top, notes, progressCard(status), stagesCard(status, detail, now), commits, h('div.columns',
     h('div', troubledCard(status, detail), mapCard(status), plotCard(shipped, detail.commits, status.stages[0]), missing,
       barsCard(service, detail.barred)),
-    h('div', story, hotfixCard(status), pinsCard(service, status.pins), canariesCard(status.canaries, now), history, bytesCard(status)))];
+    h('div', story, hotfixCard(status), tryoutsCard(service, status.tryouts), pinsCard(service, status.pins), canariesCard(status.canaries, now), history, bytesCard(status)))];
 }
 
 function missingDetail({unread, overdue, error}) {
@@ -190,6 +190,18 @@ const canariesCard = (canaries, now) => canaries && card('Canaries',
 
 const hotfixCard = ({service, hotfixes}) => hotfixes.length > 0 && h('div', {id: 'hotfix'}, card('Hotfix', null,
   hotfixes.map(({id, ref, description, holds}) => [h('p', `${description}.`), holds && orderButton('endHotfix', {service, hotfix: id, ref})])));
+
+const tryoutBadges = {
+  STATE_BUILDING: ['idle', 'Building'], STATE_WAITING: ['idle', 'Waiting'], STATE_RUNNING: ['busy', 'Running'],
+  STATE_PASSED: ['good', 'Passed'], STATE_FAILED: ['bad', 'Failed'], STATE_STOPPED: ['idle', 'Stopped'],
+};
+
+const tryoutsCard = (service, tryouts) => tryouts.length > 0 && h('div', {id: 'tryouts'}, card('Tryouts', 'Unmerged code on a few hosts',
+  table(['Ref', 'Hosts', 'State', ''], tryouts.map(tryout => [
+    [tryout.ref, h('span.why.quiet', `${short(tryout.commit)} by ${tryout.by}`)],
+    h('span.clipped', tryout.hosts.join(', ')),
+    [badge(tryoutBadges[tryout.state]), h('span.why.quiet.clipped', tryout.outcome || tryout.waitingFor && `Waiting for ${tryout.waitingFor}`)],
+    !tryout.outcome && orderButton('endTryout', {service, tryout: tryout.id})]))));
 
 const pinsCard = (service, pins) => pins.length > 0 && h('div', {id: 'pins'}, card('Pinned hosts', 'Rollouts neither reach nor count them',
   table(['Hosts', 'Kept on', 'Why', ''], pins.map(pin => [
