@@ -7256,7 +7256,8 @@ type ServiceStatus struct {
 	DrainWaitsFor *SomeHosts      `protobuf:"bytes,10503,opt,name=drain_waits_for,json=drainWaitsFor,proto3" json:"drain_waits_for,omitempty"`
 	Hotfixes      []*HotfixStatus `protobuf:"bytes,10400,rep,name=hotfixes,proto3" json:"hotfixes,omitempty"`
 	// The tryouts that are under way, have hosts, or have ended lately, oldest first.
-	Tryouts       []*Tryout `protobuf:"bytes,10300,rep,name=tryouts,proto3" json:"tryouts,omitempty"`
+	Tryouts       []*Tryout      `protobuf:"bytes,10300,rep,name=tryouts,proto3" json:"tryouts,omitempty"`
+	FleetFreezes  []*FleetFreeze `protobuf:"bytes,10401,rep,name=fleet_freezes,json=fleetFreezes,proto3" json:"fleet_freezes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7707,6 +7708,13 @@ func (x *ServiceStatus) GetHotfixes() []*HotfixStatus {
 func (x *ServiceStatus) GetTryouts() []*Tryout {
 	if x != nil {
 		return x.Tryouts
+	}
+	return nil
+}
+
+func (x *ServiceStatus) GetFleetFreezes() []*FleetFreeze {
+	if x != nil {
+		return x.FleetFreezes
 	}
 	return nil
 }
@@ -10459,7 +10467,7 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\ffleetwave.v1\x1a\vafter.proto\x1a\x11commitstate.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\fevents.proto\x1a\vfleet.proto\x1a\ftryout.proto\x1a\rrestart.proto\"\x06\n" +
+	"\rcontrol.proto\x12\ffleetwave.v1\x1a\vafter.proto\x1a\x11commitstate.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\fevents.proto\x1a\vfleet.proto\x1a\ftryout.proto\x1a\rfreezes.proto\x1a\freport.proto\x1a\x0fvariables.proto\x1a\rrestart.proto\"\x06\n" +
 	"\x04Done\"\xde\x02\n" +
 	"\x13ApplyServiceRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
@@ -11089,7 +11097,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xd3\x14\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\x94\x15\n" +
 	"\rServiceStatus\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x15\n" +
 	"\x05after\x18\xe8R \x03(\tR\x05after\x12\x1d\n" +
@@ -11160,7 +11168,8 @@ const file_control_proto_rawDesc = "" +
 	"\x0fneeded_replicas\x18\x86R \x01(\v2\x17.fleetwave.v1.SomeHostsR\x0eneededReplicas\x12@\n" +
 	"\x0fdrain_waits_for\x18\x87R \x01(\v2\x17.fleetwave.v1.SomeHostsR\rdrainWaitsFor\x127\n" +
 	"\bhotfixes\x18\xa0Q \x03(\v2\x1a.fleetwave.v1.HotfixStatusR\bhotfixes\x12/\n" +
-	"\atryouts\x18\xbcP \x03(\v2\x14.fleetwave.v1.TryoutR\atryouts\"\xc9\x03\n" +
+	"\atryouts\x18\xbcP \x03(\v2\x14.fleetwave.v1.TryoutR\atryouts\x12?\n" +
+	"\rfleet_freezes\x18\xa1Q \x03(\v2\x19.fleetwave.v1.FleetFreezeR\ffleetFreezes\"\xc9\x03\n" +
 	"\rServiceHealth\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\rR\ahealthy\x12+\n" +
@@ -11416,7 +11425,7 @@ const file_control_proto_rawDesc = "" +
 	"\x16BOTTLENECK_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fBOTTLENECK_DISK\x10\x01\x12\x13\n" +
 	"\x0fBOTTLENECK_LINK\x10\x02\x12\x18\n" +
-	"\x14BOTTLENECK_PROCESSOR\x10\x032\xf3\x1f\n" +
+	"\x14BOTTLENECK_PROCESSOR\x10\x032\xfd\"\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -11455,7 +11464,12 @@ const file_control_proto_rawDesc = "" +
 	"\x03Pin\x12\x18.fleetwave.v1.PinRequest\x1a\x12.fleetwave.v1.Done\x127\n" +
 	"\x05Unpin\x12\x1a.fleetwave.v1.UnpinRequest\x1a\x12.fleetwave.v1.Done\x12:\n" +
 	"\x03Try\x12\x18.fleetwave.v1.TryRequest\x1a\x19.fleetwave.v1.TryResponse\x129\n" +
-	"\x06Hotfix\x12\x1b.fleetwave.v1.HotfixRequest\x1a\x12.fleetwave.v1.Done\x12;\n" +
+	"\x06Hotfix\x12\x1b.fleetwave.v1.HotfixRequest\x1a\x12.fleetwave.v1.Done\x12U\n" +
+	"\fSetVariables\x12!.fleetwave.v1.SetVariablesRequest\x1a\".fleetwave.v1.SetVariablesResponse\x12C\n" +
+	"\vFreezeFleet\x12 .fleetwave.v1.FreezeFleetRequest\x1a\x12.fleetwave.v1.Done\x12?\n" +
+	"\tThawFleet\x12\x1e.fleetwave.v1.ThawFleetRequest\x1a\x12.fleetwave.v1.Done\x12S\n" +
+	"\x0fGetFleetFreezes\x12$.fleetwave.v1.GetFleetFreezesRequest\x1a\x1a.fleetwave.v1.FleetFreezes\x12V\n" +
+	"\x11GetDeliveryReport\x12#.fleetwave.v1.DeliveryReportRequest\x1a\x1c.fleetwave.v1.DeliveryReport\x12;\n" +
 	"\aPublish\x12\x1c.fleetwave.v1.PublishRequest\x1a\x12.fleetwave.v1.Done\x12L\n" +
 	"\tListHosts\x12\x1e.fleetwave.v1.ListHostsRequest\x1a\x1f.fleetwave.v1.ListHostsResponse\x12X\n" +
 	"\rListEndpoints\x12\".fleetwave.v1.ListEndpointsRequest\x1a#.fleetwave.v1.ListEndpointsResponse\x12A\n" +
@@ -11676,22 +11690,31 @@ var file_control_proto_goTypes = []any{
 	(*Limits)(nil),                      // 151: fleetwave.v1.Limits
 	(*Incident)(nil),                    // 152: fleetwave.v1.Incident
 	(*PinStatus)(nil),                   // 153: fleetwave.v1.PinStatus
-	(*Proposal)(nil),                    // 154: fleetwave.v1.Proposal
-	(*RestartRequest)(nil),              // 155: fleetwave.v1.RestartRequest
-	(*ListEndpointsRequest)(nil),        // 156: fleetwave.v1.ListEndpointsRequest
-	(*SetAccessRequest)(nil),            // 157: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 158: fleetwave.v1.GetAccessRequest
-	(*ListEventsRequest)(nil),           // 159: fleetwave.v1.ListEventsRequest
-	(*ListProvidersRequest)(nil),        // 160: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 161: fleetwave.v1.SignInRequest
-	(*TryoutReport)(nil),                // 162: fleetwave.v1.TryoutReport
-	(*Build)(nil),                       // 163: fleetwave.v1.Build
-	(*RollbackPreview)(nil),             // 164: fleetwave.v1.RollbackPreview
-	(*RestartResponse)(nil),             // 165: fleetwave.v1.RestartResponse
-	(*ListEndpointsResponse)(nil),       // 166: fleetwave.v1.ListEndpointsResponse
-	(*GetAccessResponse)(nil),           // 167: fleetwave.v1.GetAccessResponse
-	(*ListEventsResponse)(nil),          // 168: fleetwave.v1.ListEventsResponse
-	(*ListProvidersResponse)(nil),       // 169: fleetwave.v1.ListProvidersResponse
+	(*FleetFreeze)(nil),                 // 154: fleetwave.v1.FleetFreeze
+	(*Proposal)(nil),                    // 155: fleetwave.v1.Proposal
+	(*RestartRequest)(nil),              // 156: fleetwave.v1.RestartRequest
+	(*SetVariablesRequest)(nil),         // 157: fleetwave.v1.SetVariablesRequest
+	(*FreezeFleetRequest)(nil),          // 158: fleetwave.v1.FreezeFleetRequest
+	(*ThawFleetRequest)(nil),            // 159: fleetwave.v1.ThawFleetRequest
+	(*GetFleetFreezesRequest)(nil),      // 160: fleetwave.v1.GetFleetFreezesRequest
+	(*DeliveryReportRequest)(nil),       // 161: fleetwave.v1.DeliveryReportRequest
+	(*ListEndpointsRequest)(nil),        // 162: fleetwave.v1.ListEndpointsRequest
+	(*SetAccessRequest)(nil),            // 163: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 164: fleetwave.v1.GetAccessRequest
+	(*ListEventsRequest)(nil),           // 165: fleetwave.v1.ListEventsRequest
+	(*ListProvidersRequest)(nil),        // 166: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 167: fleetwave.v1.SignInRequest
+	(*TryoutReport)(nil),                // 168: fleetwave.v1.TryoutReport
+	(*Build)(nil),                       // 169: fleetwave.v1.Build
+	(*RollbackPreview)(nil),             // 170: fleetwave.v1.RollbackPreview
+	(*RestartResponse)(nil),             // 171: fleetwave.v1.RestartResponse
+	(*SetVariablesResponse)(nil),        // 172: fleetwave.v1.SetVariablesResponse
+	(*FleetFreezes)(nil),                // 173: fleetwave.v1.FleetFreezes
+	(*DeliveryReport)(nil),              // 174: fleetwave.v1.DeliveryReport
+	(*ListEndpointsResponse)(nil),       // 175: fleetwave.v1.ListEndpointsResponse
+	(*GetAccessResponse)(nil),           // 176: fleetwave.v1.GetAccessResponse
+	(*ListEventsResponse)(nil),          // 177: fleetwave.v1.ListEventsResponse
+	(*ListProvidersResponse)(nil),       // 178: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
 	134, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
@@ -11799,202 +11822,213 @@ var file_control_proto_depIdxs = []int32{
 	92,  // 102: fleetwave.v1.ServiceStatus.drain_waits_for:type_name -> fleetwave.v1.SomeHosts
 	52,  // 103: fleetwave.v1.ServiceStatus.hotfixes:type_name -> fleetwave.v1.HotfixStatus
 	138, // 104: fleetwave.v1.ServiceStatus.tryouts:type_name -> fleetwave.v1.Tryout
-	92,  // 105: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	92,  // 106: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	92,  // 107: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	91,  // 108: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
-	90,  // 109: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
-	92,  // 110: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
-	92,  // 111: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
-	92,  // 112: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
-	92,  // 113: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
-	92,  // 114: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
-	92,  // 115: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
-	139, // 116: fleetwave.v1.Absentees.selector:type_name -> fleetwave.v1.Selector
-	92,  // 117: fleetwave.v1.Stragglers.hosts:type_name -> fleetwave.v1.SomeHosts
-	0,   // 118: fleetwave.v1.Stragglers.bottleneck:type_name -> fleetwave.v1.Bottleneck
-	96,  // 119: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	135, // 120: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	149, // 121: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	100, // 122: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	103, // 123: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	102, // 124: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	100, // 125: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	0,   // 126: fleetwave.v1.Flow.waits_for:type_name -> fleetwave.v1.Bottleneck
-	143, // 127: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	142, // 128: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	147, // 129: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	130, // 130: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	131, // 131: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	132, // 132: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	133, // 133: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	134, // 134: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	147, // 135: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	115, // 136: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	115, // 137: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	141, // 138: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
-	112, // 139: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	134, // 140: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	115, // 141: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	154, // 142: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	154, // 143: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	113, // 144: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	113, // 145: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	5,   // 146: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	17,  // 147: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	18,  // 148: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	23,  // 149: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	17,  // 150: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	17,  // 151: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	9,   // 152: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	12,  // 153: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	14,  // 154: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	25,  // 155: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	28,  // 156: fleetwave.v1.Control.GetStoresToAvoid:input_type -> fleetwave.v1.GetStoresToAvoidRequest
-	30,  // 157: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	31,  // 158: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	32,  // 159: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	33,  // 160: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	35,  // 161: fleetwave.v1.Control.FindTarget:input_type -> fleetwave.v1.FindTargetRequest
-	38,  // 162: fleetwave.v1.Control.PreviewRollback:input_type -> fleetwave.v1.RollbackRequest
-	38,  // 163: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	40,  // 164: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	41,  // 165: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	155, // 166: fleetwave.v1.Control.Restart:input_type -> fleetwave.v1.RestartRequest
-	39,  // 167: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	42,  // 168: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	56,  // 169: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	59,  // 170: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	55,  // 171: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	46,  // 172: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
-	46,  // 173: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
-	46,  // 174: fleetwave.v1.Control.AcceptTip:input_type -> fleetwave.v1.CommitOrder
-	47,  // 175: fleetwave.v1.Control.Pin:input_type -> fleetwave.v1.PinRequest
-	50,  // 176: fleetwave.v1.Control.Unpin:input_type -> fleetwave.v1.UnpinRequest
-	48,  // 177: fleetwave.v1.Control.Try:input_type -> fleetwave.v1.TryRequest
-	51,  // 178: fleetwave.v1.Control.Hotfix:input_type -> fleetwave.v1.HotfixRequest
-	45,  // 179: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	61,  // 180: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	156, // 181: fleetwave.v1.Control.ListEndpoints:input_type -> fleetwave.v1.ListEndpointsRequest
-	65,  // 182: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	67,  // 183: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	66,  // 184: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	157, // 185: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	158, // 186: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	70,  // 187: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	69,  // 188: fleetwave.v1.Control.FinishUpgrade:input_type -> fleetwave.v1.FinishUpgradeRequest
-	71,  // 189: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	159, // 190: fleetwave.v1.Control.ListEvents:input_type -> fleetwave.v1.ListEventsRequest
-	7,   // 191: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
-	77,  // 192: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	79,  // 193: fleetwave.v1.Control.HandOver:input_type -> fleetwave.v1.HandOverRequest
-	80,  // 194: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	78,  // 195: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	78,  // 196: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	82,  // 197: fleetwave.v1.Control.SetRecoveryKey:input_type -> fleetwave.v1.SetRecoveryKeyRequest
-	74,  // 198: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	76,  // 199: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	81,  // 200: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	83,  // 201: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
-	85,  // 202: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	86,  // 203: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	86,  // 204: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	104, // 205: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	160, // 206: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	161, // 207: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	107, // 208: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	110, // 209: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	15,  // 210: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	109, // 211: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	105, // 212: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
-	111, // 213: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	112, // 214: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	119, // 215: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	121, // 216: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	116, // 217: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	118, // 218: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	162, // 219: fleetwave.v1.Building.ReportTryout:input_type -> fleetwave.v1.TryoutReport
-	54,  // 220: fleetwave.v1.Building.ReportHotfix:input_type -> fleetwave.v1.HotfixReport
-	6,   // 221: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	4,   // 222: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	19,  // 223: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	24,  // 224: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	4,   // 225: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	4,   // 226: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	10,  // 227: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	13,  // 228: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	4,   // 229: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	26,  // 230: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	29,  // 231: fleetwave.v1.Control.GetStoresToAvoid:output_type -> fleetwave.v1.GetStoresToAvoidResponse
-	163, // 232: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	145, // 233: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	145, // 234: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	34,  // 235: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	36,  // 236: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
-	164, // 237: fleetwave.v1.Control.PreviewRollback:output_type -> fleetwave.v1.RollbackPreview
-	145, // 238: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	4,   // 239: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	145, // 240: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	165, // 241: fleetwave.v1.Control.Restart:output_type -> fleetwave.v1.RestartResponse
-	145, // 242: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	43,  // 243: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	58,  // 244: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	60,  // 245: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	4,   // 246: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	4,   // 247: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
-	4,   // 248: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
-	4,   // 249: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
-	4,   // 250: fleetwave.v1.Control.Pin:output_type -> fleetwave.v1.Done
-	4,   // 251: fleetwave.v1.Control.Unpin:output_type -> fleetwave.v1.Done
-	49,  // 252: fleetwave.v1.Control.Try:output_type -> fleetwave.v1.TryResponse
-	4,   // 253: fleetwave.v1.Control.Hotfix:output_type -> fleetwave.v1.Done
-	4,   // 254: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	62,  // 255: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	166, // 256: fleetwave.v1.Control.ListEndpoints:output_type -> fleetwave.v1.ListEndpointsResponse
-	143, // 257: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	68,  // 258: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	4,   // 259: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	4,   // 260: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	167, // 261: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	4,   // 262: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	4,   // 263: fleetwave.v1.Control.FinishUpgrade:output_type -> fleetwave.v1.Done
-	72,  // 264: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	168, // 265: fleetwave.v1.Control.ListEvents:output_type -> fleetwave.v1.ListEventsResponse
-	8,   // 266: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
-	4,   // 267: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	4,   // 268: fleetwave.v1.Control.HandOver:output_type -> fleetwave.v1.Done
-	81,  // 269: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	4,   // 270: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	4,   // 271: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	4,   // 272: fleetwave.v1.Control.SetRecoveryKey:output_type -> fleetwave.v1.Done
-	75,  // 273: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	4,   // 274: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	84,  // 275: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	19,  // 276: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
-	4,   // 277: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	87,  // 278: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	87,  // 279: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	108, // 280: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	169, // 281: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	108, // 282: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	108, // 283: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	142, // 284: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	16,  // 285: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	4,   // 286: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	106, // 287: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
-	4,   // 288: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	114, // 289: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	120, // 290: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	4,   // 291: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	117, // 292: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	4,   // 293: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	4,   // 294: fleetwave.v1.Building.ReportTryout:output_type -> fleetwave.v1.Done
-	4,   // 295: fleetwave.v1.Building.ReportHotfix:output_type -> fleetwave.v1.Done
-	221, // [221:296] is the sub-list for method output_type
-	146, // [146:221] is the sub-list for method input_type
-	146, // [146:146] is the sub-list for extension type_name
-	146, // [146:146] is the sub-list for extension extendee
-	0,   // [0:146] is the sub-list for field type_name
+	154, // 105: fleetwave.v1.ServiceStatus.fleet_freezes:type_name -> fleetwave.v1.FleetFreeze
+	92,  // 106: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	92,  // 107: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	92,  // 108: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	91,  // 109: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
+	90,  // 110: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
+	92,  // 111: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
+	92,  // 112: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
+	92,  // 113: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
+	92,  // 114: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
+	92,  // 115: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
+	92,  // 116: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
+	139, // 117: fleetwave.v1.Absentees.selector:type_name -> fleetwave.v1.Selector
+	92,  // 118: fleetwave.v1.Stragglers.hosts:type_name -> fleetwave.v1.SomeHosts
+	0,   // 119: fleetwave.v1.Stragglers.bottleneck:type_name -> fleetwave.v1.Bottleneck
+	96,  // 120: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	135, // 121: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	149, // 122: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	100, // 123: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	103, // 124: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	102, // 125: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	100, // 126: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	0,   // 127: fleetwave.v1.Flow.waits_for:type_name -> fleetwave.v1.Bottleneck
+	143, // 128: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	142, // 129: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	147, // 130: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	130, // 131: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	131, // 132: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	132, // 133: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	133, // 134: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	134, // 135: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	147, // 136: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	115, // 137: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	115, // 138: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	141, // 139: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
+	112, // 140: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	134, // 141: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	115, // 142: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	155, // 143: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	155, // 144: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	113, // 145: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	113, // 146: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	5,   // 147: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	17,  // 148: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	18,  // 149: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	23,  // 150: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	17,  // 151: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	17,  // 152: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	9,   // 153: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	12,  // 154: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	14,  // 155: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	25,  // 156: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	28,  // 157: fleetwave.v1.Control.GetStoresToAvoid:input_type -> fleetwave.v1.GetStoresToAvoidRequest
+	30,  // 158: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	31,  // 159: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	32,  // 160: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	33,  // 161: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	35,  // 162: fleetwave.v1.Control.FindTarget:input_type -> fleetwave.v1.FindTargetRequest
+	38,  // 163: fleetwave.v1.Control.PreviewRollback:input_type -> fleetwave.v1.RollbackRequest
+	38,  // 164: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	40,  // 165: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	41,  // 166: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	156, // 167: fleetwave.v1.Control.Restart:input_type -> fleetwave.v1.RestartRequest
+	39,  // 168: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	42,  // 169: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	56,  // 170: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	59,  // 171: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	55,  // 172: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	46,  // 173: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
+	46,  // 174: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
+	46,  // 175: fleetwave.v1.Control.AcceptTip:input_type -> fleetwave.v1.CommitOrder
+	47,  // 176: fleetwave.v1.Control.Pin:input_type -> fleetwave.v1.PinRequest
+	50,  // 177: fleetwave.v1.Control.Unpin:input_type -> fleetwave.v1.UnpinRequest
+	48,  // 178: fleetwave.v1.Control.Try:input_type -> fleetwave.v1.TryRequest
+	51,  // 179: fleetwave.v1.Control.Hotfix:input_type -> fleetwave.v1.HotfixRequest
+	157, // 180: fleetwave.v1.Control.SetVariables:input_type -> fleetwave.v1.SetVariablesRequest
+	158, // 181: fleetwave.v1.Control.FreezeFleet:input_type -> fleetwave.v1.FreezeFleetRequest
+	159, // 182: fleetwave.v1.Control.ThawFleet:input_type -> fleetwave.v1.ThawFleetRequest
+	160, // 183: fleetwave.v1.Control.GetFleetFreezes:input_type -> fleetwave.v1.GetFleetFreezesRequest
+	161, // 184: fleetwave.v1.Control.GetDeliveryReport:input_type -> fleetwave.v1.DeliveryReportRequest
+	45,  // 185: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	61,  // 186: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	162, // 187: fleetwave.v1.Control.ListEndpoints:input_type -> fleetwave.v1.ListEndpointsRequest
+	65,  // 188: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	67,  // 189: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	66,  // 190: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	163, // 191: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	164, // 192: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	70,  // 193: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	69,  // 194: fleetwave.v1.Control.FinishUpgrade:input_type -> fleetwave.v1.FinishUpgradeRequest
+	71,  // 195: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	165, // 196: fleetwave.v1.Control.ListEvents:input_type -> fleetwave.v1.ListEventsRequest
+	7,   // 197: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
+	77,  // 198: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	79,  // 199: fleetwave.v1.Control.HandOver:input_type -> fleetwave.v1.HandOverRequest
+	80,  // 200: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	78,  // 201: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	78,  // 202: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	82,  // 203: fleetwave.v1.Control.SetRecoveryKey:input_type -> fleetwave.v1.SetRecoveryKeyRequest
+	74,  // 204: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	76,  // 205: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	81,  // 206: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	83,  // 207: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
+	85,  // 208: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	86,  // 209: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	86,  // 210: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	104, // 211: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	166, // 212: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	167, // 213: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	107, // 214: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	110, // 215: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	15,  // 216: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	109, // 217: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	105, // 218: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
+	111, // 219: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	112, // 220: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	119, // 221: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	121, // 222: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	116, // 223: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	118, // 224: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	168, // 225: fleetwave.v1.Building.ReportTryout:input_type -> fleetwave.v1.TryoutReport
+	54,  // 226: fleetwave.v1.Building.ReportHotfix:input_type -> fleetwave.v1.HotfixReport
+	6,   // 227: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	4,   // 228: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	19,  // 229: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	24,  // 230: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	4,   // 231: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	4,   // 232: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	10,  // 233: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	13,  // 234: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	4,   // 235: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	26,  // 236: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	29,  // 237: fleetwave.v1.Control.GetStoresToAvoid:output_type -> fleetwave.v1.GetStoresToAvoidResponse
+	169, // 238: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	145, // 239: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	145, // 240: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	34,  // 241: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	36,  // 242: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
+	170, // 243: fleetwave.v1.Control.PreviewRollback:output_type -> fleetwave.v1.RollbackPreview
+	145, // 244: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	4,   // 245: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	145, // 246: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	171, // 247: fleetwave.v1.Control.Restart:output_type -> fleetwave.v1.RestartResponse
+	145, // 248: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	43,  // 249: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	58,  // 250: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	60,  // 251: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	4,   // 252: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	4,   // 253: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
+	4,   // 254: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
+	4,   // 255: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
+	4,   // 256: fleetwave.v1.Control.Pin:output_type -> fleetwave.v1.Done
+	4,   // 257: fleetwave.v1.Control.Unpin:output_type -> fleetwave.v1.Done
+	49,  // 258: fleetwave.v1.Control.Try:output_type -> fleetwave.v1.TryResponse
+	4,   // 259: fleetwave.v1.Control.Hotfix:output_type -> fleetwave.v1.Done
+	172, // 260: fleetwave.v1.Control.SetVariables:output_type -> fleetwave.v1.SetVariablesResponse
+	4,   // 261: fleetwave.v1.Control.FreezeFleet:output_type -> fleetwave.v1.Done
+	4,   // 262: fleetwave.v1.Control.ThawFleet:output_type -> fleetwave.v1.Done
+	173, // 263: fleetwave.v1.Control.GetFleetFreezes:output_type -> fleetwave.v1.FleetFreezes
+	174, // 264: fleetwave.v1.Control.GetDeliveryReport:output_type -> fleetwave.v1.DeliveryReport
+	4,   // 265: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	62,  // 266: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	175, // 267: fleetwave.v1.Control.ListEndpoints:output_type -> fleetwave.v1.ListEndpointsResponse
+	143, // 268: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	68,  // 269: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	4,   // 270: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	4,   // 271: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	176, // 272: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	4,   // 273: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	4,   // 274: fleetwave.v1.Control.FinishUpgrade:output_type -> fleetwave.v1.Done
+	72,  // 275: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	177, // 276: fleetwave.v1.Control.ListEvents:output_type -> fleetwave.v1.ListEventsResponse
+	8,   // 277: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
+	4,   // 278: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	4,   // 279: fleetwave.v1.Control.HandOver:output_type -> fleetwave.v1.Done
+	81,  // 280: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	4,   // 281: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	4,   // 282: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	4,   // 283: fleetwave.v1.Control.SetRecoveryKey:output_type -> fleetwave.v1.Done
+	75,  // 284: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	4,   // 285: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	84,  // 286: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	19,  // 287: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
+	4,   // 288: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	87,  // 289: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	87,  // 290: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	108, // 291: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	178, // 292: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	108, // 293: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	108, // 294: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	142, // 295: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	16,  // 296: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	4,   // 297: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	106, // 298: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
+	4,   // 299: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	114, // 300: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	120, // 301: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	4,   // 302: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	117, // 303: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	4,   // 304: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	4,   // 305: fleetwave.v1.Building.ReportTryout:output_type -> fleetwave.v1.Done
+	4,   // 306: fleetwave.v1.Building.ReportHotfix:output_type -> fleetwave.v1.Done
+	227, // [227:307] is the sub-list for method output_type
+	147, // [147:227] is the sub-list for method input_type
+	147, // [147:147] is the sub-list for extension type_name
+	147, // [147:147] is the sub-list for extension extendee
+	0,   // [0:147] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -12009,6 +12043,9 @@ func file_control_proto_init() {
 	file_events_proto_init()
 	file_fleet_proto_init()
 	file_tryout_proto_init()
+	file_freezes_proto_init()
+	file_report_proto_init()
+	file_variables_proto_init()
 	file_restart_proto_init()
 	file_control_proto_msgTypes[1].OneofWrappers = []any{}
 	file_control_proto_msgTypes[15].OneofWrappers = []any{}

@@ -79,6 +79,8 @@ type Command struct {
 	At    *Stamp                 `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
 	// Who ordered it. Empty for the leader's own decisions.
 	By string `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
+	// For a variable or a secret: that is no admin.
+	ByDeployer bool `protobuf:"varint,10403,opt,name=by_deployer,json=byDeployer,proto3" json:"by_deployer,omitempty"`
 	// A second command with the same `by` and key changes nothing. It gets the first one's answer if it is a repeat, and is
 	// rejected otherwise.
 	Key     string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
@@ -186,6 +188,9 @@ type Command struct {
 	//	*Command_Hotfix
 	//	*Command_ReportHotfix
 	//	*Command_StartHotfix
+	//	*Command_SetVariables
+	//	*Command_FreezeFleet
+	//	*Command_ThawFleet
 	//	*Command_BeginRound
 	//	*Command_Publish
 	//	*Command_BeginIncident
@@ -270,6 +275,13 @@ func (x *Command) GetBy() string {
 		return x.By
 	}
 	return ""
+}
+
+func (x *Command) GetByDeployer() bool {
+	if x != nil {
+		return x.ByDeployer
+	}
+	return false
 }
 
 func (x *Command) GetKey() string {
@@ -940,6 +952,33 @@ func (x *Command) GetStartHotfix() string {
 	return ""
 }
 
+func (x *Command) GetSetVariables() *SetVariablesRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetVariables); ok {
+			return x.SetVariables
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetFreezeFleet() *FreezeFleetRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_FreezeFleet); ok {
+			return x.FreezeFleet
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetThawFleet() *ThawFleetRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ThawFleet); ok {
+			return x.ThawFleet
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetBeginRound() *BeginRound {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_BeginRound); ok {
@@ -1497,6 +1536,18 @@ type Command_StartHotfix struct {
 	StartHotfix string `protobuf:"bytes,9804,opt,name=start_hotfix,json=startHotfix,proto3,oneof"`
 }
 
+type Command_SetVariables struct {
+	SetVariables *SetVariablesRequest `protobuf:"bytes,10400,opt,name=set_variables,json=setVariables,proto3,oneof"`
+}
+
+type Command_FreezeFleet struct {
+	FreezeFleet *FreezeFleetRequest `protobuf:"bytes,10401,opt,name=freeze_fleet,json=freezeFleet,proto3,oneof"`
+}
+
+type Command_ThawFleet struct {
+	ThawFleet *ThawFleetRequest `protobuf:"bytes,10402,opt,name=thaw_fleet,json=thawFleet,proto3,oneof"`
+}
+
 type Command_BeginRound struct {
 	BeginRound *BeginRound `protobuf:"bytes,522,opt,name=begin_round,json=beginRound,proto3,oneof"`
 }
@@ -1761,6 +1812,12 @@ func (*Command_Hotfix) isCommand_Kind() {}
 func (*Command_ReportHotfix) isCommand_Kind() {}
 
 func (*Command_StartHotfix) isCommand_Kind() {}
+
+func (*Command_SetVariables) isCommand_Kind() {}
+
+func (*Command_FreezeFleet) isCommand_Kind() {}
+
+func (*Command_ThawFleet) isCommand_Kind() {}
 
 func (*Command_BeginRound) isCommand_Kind() {}
 
@@ -3308,6 +3365,8 @@ type SettingsChange struct {
 	Alone bool `protobuf:"varint,10,opt,name=alone,proto3" json:"alone,omitempty"`
 	// The revisions of waiting files that this one has replaced, and whose changes it has all.
 	Contains []uint32 `protobuf:"varint,590,rep,packed,name=contains,proto3" json:"contains,omitempty"`
+	// The id of the freeze despite which it is to roll out.
+	DespiteFreeze string `protobuf:"bytes,10400,opt,name=despite_freeze,json=despiteFreeze,proto3" json:"despite_freeze,omitempty"`
 	// Deprecated: Marked as deprecated in log.proto.
 	WasHeld       bool `protobuf:"varint,5800,opt,name=was_held,json=wasHeld,proto3" json:"was_held,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3421,6 +3480,13 @@ func (x *SettingsChange) GetContains() []uint32 {
 	return nil
 }
 
+func (x *SettingsChange) GetDespiteFreeze() string {
+	if x != nil {
+		return x.DespiteFreeze
+	}
+	return ""
+}
+
 // Deprecated: Marked as deprecated in log.proto.
 func (x *SettingsChange) GetWasHeld() bool {
 	if x != nil {
@@ -3476,6 +3542,8 @@ type Snapshot struct {
 	HasSucceeded bool `protobuf:"varint,42,opt,name=has_succeeded,json=hasSucceeded,proto3" json:"has_succeeded,omitempty"`
 	// Set from the restore of a backup until the first term after it has begun.
 	FromBackup bool `protobuf:"varint,580,opt,name=from_backup,json=fromBackup,proto3" json:"from_backup,omitempty"`
+	// Oldest first.
+	FleetFreezes []*FleetFreeze `protobuf:"bytes,10400,rep,name=fleet_freezes,json=fleetFreezes,proto3" json:"fleet_freezes,omitempty"`
 	// A leader has seen the log become durable up to this command.
 	DurableIndex  uint64 `protobuf:"varint,740,opt,name=durable_index,json=durableIndex,proto3" json:"durable_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3703,6 +3771,13 @@ func (x *Snapshot) GetFromBackup() bool {
 	return false
 }
 
+func (x *Snapshot) GetFleetFreezes() []*FleetFreeze {
+	if x != nil {
+		return x.FleetFreezes
+	}
+	return nil
+}
+
 func (x *Snapshot) GetDurableIndex() uint64 {
 	if x != nil {
 		return x.DurableIndex
@@ -3846,6 +3921,8 @@ type ServiceRecord struct {
 	DeferredHosts    []byte     `protobuf:"bytes,10501,opt,name=deferred_hosts,json=deferredHosts,proto3" json:"deferred_hosts,omitempty"`
 	DeferredReleases []*Release `protobuf:"bytes,10502,rep,name=deferred_releases,json=deferredReleases,proto3" json:"deferred_releases,omitempty"`
 	Hotfixes         []*Hotfix  `protobuf:"bytes,9801,rep,name=hotfixes,proto3" json:"hotfixes,omitempty"`
+	// In order of first_day.
+	Delivery []*DeliverySums `protobuf:"bytes,10400,rep,name=delivery,proto3" json:"delivery,omitempty"`
 	// Oldest first.
 	Tryouts       []*TryoutRecord `protobuf:"bytes,10300,rep,name=tryouts,proto3" json:"tryouts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4410,6 +4487,13 @@ func (x *ServiceRecord) GetDeferredReleases() []*Release {
 func (x *ServiceRecord) GetHotfixes() []*Hotfix {
 	if x != nil {
 		return x.Hotfixes
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetDelivery() []*DeliverySums {
+	if x != nil {
+		return x.Delivery
 	}
 	return nil
 }
@@ -5650,6 +5734,8 @@ type OrderReceipt struct {
 	SecretVersion uint32 `protobuf:"varint,700,opt,name=secret_version,json=secretVersion,proto3" json:"secret_version,omitempty"`
 	// That version had the order's value already.
 	SecretUnchanged bool `protobuf:"varint,8300,opt,name=secret_unchanged,json=secretUnchanged,proto3" json:"secret_unchanged,omitempty"`
+	// The revision of the settings that an order to set variables has made.
+	SettingsRevision uint32 `protobuf:"varint,10400,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
 	// The build that the order named. The digest leaves it out.
 	Build   string `protobuf:"bytes,9100,opt,name=build,proto3" json:"build,omitempty"`
 	Service string `protobuf:"bytes,9101,opt,name=service,proto3" json:"service,omitempty"`
@@ -5760,6 +5846,13 @@ func (x *OrderReceipt) GetSecretUnchanged() bool {
 		return x.SecretUnchanged
 	}
 	return false
+}
+
+func (x *OrderReceipt) GetSettingsRevision() uint32 {
+	if x != nil {
+		return x.SettingsRevision
+	}
+	return 0
 }
 
 func (x *OrderReceipt) GetBuild() string {
@@ -6583,10 +6676,12 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\vafter.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\rcontrol.proto\x1a\vfleet.proto\x1a\ftryout.proto\x1a\rrestart.proto\"\xc50\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\vafter.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\rcontrol.proto\x1a\vfleet.proto\x1a\rfreezes.proto\x1a\freport.proto\x1a\x0fvariables.proto\x1a\ftryout.proto\x1a\rrestart.proto\"\xbc2\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
-	"\x02by\x18\x02 \x01(\tR\x02by\x12\x10\n" +
+	"\x02by\x18\x02 \x01(\tR\x02by\x12 \n" +
+	"\vby_deployer\x18\xa3Q \x01(\bR\n" +
+	"byDeployer\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x04 \x01(\tR\aservice\x12-\n" +
 	"\adecided\x18\x05 \x01(\v2\x13.fleetwave.v1.StampR\adecided\x123\n" +
@@ -6679,7 +6774,11 @@ const file_log_proto_rawDesc = "" +
 	"dropTryout\x126\n" +
 	"\x06hotfix\x18\xcaL \x01(\v2\x1b.fleetwave.v1.HotfixRequestH\x00R\x06hotfix\x12B\n" +
 	"\rreport_hotfix\x18\xcbL \x01(\v2\x1a.fleetwave.v1.HotfixReportH\x00R\freportHotfix\x12$\n" +
-	"\fstart_hotfix\x18\xccL \x01(\tH\x00R\vstartHotfix\x12<\n" +
+	"\fstart_hotfix\x18\xccL \x01(\tH\x00R\vstartHotfix\x12I\n" +
+	"\rset_variables\x18\xa0Q \x01(\v2!.fleetwave.v1.SetVariablesRequestH\x00R\fsetVariables\x12F\n" +
+	"\ffreeze_fleet\x18\xa1Q \x01(\v2 .fleetwave.v1.FreezeFleetRequestH\x00R\vfreezeFleet\x12@\n" +
+	"\n" +
+	"thaw_fleet\x18\xa2Q \x01(\v2\x1e.fleetwave.v1.ThawFleetRequestH\x00R\tthawFleet\x12<\n" +
 	"\vbegin_round\x18\x8a\x04 \x01(\v2\x18.fleetwave.v1.BeginRoundH\x00R\n" +
 	"beginRound\x129\n" +
 	"\apublish\x18\xe6\x01 \x01(\v2\x1c.fleetwave.v1.PublishRequestH\x00R\apublish\x12<\n" +
@@ -6873,7 +6972,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05freed\x18\x06 \x01(\v2\x13.fleetwave.v1.StampR\x05freed\x12%\n" +
 	"\ffailed_build\x18\a \x01(\tB\x02\x18\x01R\vfailedBuild\x12\x1a\n" +
 	"\bborrowed\x18\b \x01(\bR\bborrowed\x12\x14\n" +
-	"\x05stage\x18\t \x01(\rR\x05stage\"\xdd\x03\n" +
+	"\x05stage\x18\t \x01(\rR\x05stage\"\x85\x04\n" +
 	"\x0eSettingsChange\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\tR\x06author\x12'\n" +
@@ -6886,12 +6985,13 @@ const file_log_proto_rawDesc = "" +
 	"\bsequence\x18\t \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05alone\x18\n" +
 	" \x01(\bR\x05alone\x12\x1b\n" +
-	"\bcontains\x18\xce\x04 \x03(\rR\bcontains\x12\x1e\n" +
+	"\bcontains\x18\xce\x04 \x03(\rR\bcontains\x12&\n" +
+	"\x0edespite_freeze\x18\xa0Q \x01(\tR\rdespiteFreeze\x12\x1e\n" +
 	"\bwas_held\x18\xa8- \x01(\bB\x02\x18\x01R\awasHeld\"A\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_WAITING\x10\x00\x12\x11\n" +
 	"\rSTATE_SHIPPED\x10\x01\x12\x12\n" +
-	"\x0eSTATE_REJECTED\x10\x02\"\x9c\t\n" +
+	"\x0eSTATE_REJECTED\x10\x02\"\xdd\t\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\x05rules\x18( \x01(\rB\x02\x18\x01R\x05rules\x12\x19\n" +
@@ -6924,8 +7024,9 @@ const file_log_proto_rawDesc = "" +
 	"keyRecords\x12'\n" +
 	"\rhas_succeeded\x18* \x01(\bB\x02\x18\x01R\fhasSucceeded\x12 \n" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
-	"fromBackup\x12$\n" +
-	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\x9e\x1c\n" +
+	"fromBackup\x12?\n" +
+	"\rfleet_freezes\x18\xa0Q \x03(\v2\x19.fleetwave.v1.FleetFreezeR\ffleetFreezes\x12$\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xd7\x1c\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12\x1d\n" +
 	"\tfollowers\x18\xe8R \x03(\tR\tfollowers\x12=\n" +
@@ -7011,7 +7112,8 @@ const file_log_proto_rawDesc = "" +
 	"\rdrained_hosts\x18\x84R \x01(\fR\fdrainedHosts\x12&\n" +
 	"\x0edeferred_hosts\x18\x85R \x01(\fR\rdeferredHosts\x12C\n" +
 	"\x11deferred_releases\x18\x86R \x03(\v2\x15.fleetwave.v1.ReleaseR\x10deferredReleases\x121\n" +
-	"\bhotfixes\x18\xc9L \x03(\v2\x14.fleetwave.v1.HotfixR\bhotfixes\x125\n" +
+	"\bhotfixes\x18\xc9L \x03(\v2\x14.fleetwave.v1.HotfixR\bhotfixes\x127\n" +
+	"\bdelivery\x18\xa0Q \x03(\v2\x1a.fleetwave.v1.DeliverySumsR\bdelivery\x125\n" +
 	"\atryouts\x18\xbcP \x03(\v2\x1a.fleetwave.v1.TryoutRecordR\atryouts\x1a<\n" +
 	"\x0eGaveWayMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -7126,7 +7228,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05stage\x18\v \x01(\rR\x05stage\x12 \n" +
 	"\tconvicted\x18d \x01(\tB\x02\x18\x01R\tconvicted\x12\x1f\n" +
 	"\tproved_by\x18e \x03(\tB\x02\x18\x01R\bprovedBy\x12\x1d\n" +
-	"\tinherited\x18\xab\x01 \x01(\bR\tinherited\"\xee\x04\n" +
+	"\tinherited\x18\xab\x01 \x01(\bR\tinherited\"\x9c\x05\n" +
 	"\fOrderReceipt\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -7136,7 +7238,8 @@ const file_log_proto_rawDesc = "" +
 	"\x05order\x18\x06 \x01(\tR\x05order\x12\x16\n" +
 	"\x06digest\x18\a \x01(\fR\x06digest\x12&\n" +
 	"\x0esecret_version\x18\xbc\x05 \x01(\rR\rsecretVersion\x12*\n" +
-	"\x10secret_unchanged\x18\xec@ \x01(\bR\x0fsecretUnchanged\x12\x15\n" +
+	"\x10secret_unchanged\x18\xec@ \x01(\bR\x0fsecretUnchanged\x12,\n" +
+	"\x11settings_revision\x18\xa0Q \x01(\rR\x10settingsRevision\x12\x15\n" +
 	"\x05build\x18\x8cG \x01(\tR\x05build\x12\x19\n" +
 	"\aservice\x18\x8dG \x01(\tR\aservice\x12\x13\n" +
 	"\x04salt\x18\x8eG \x01(\fR\x04salt\x12=\n" +
@@ -7285,41 +7388,46 @@ var file_log_proto_goTypes = []any{
 	(*TryoutReport)(nil),            // 81: fleetwave.v1.TryoutReport
 	(*HotfixRequest)(nil),           // 82: fleetwave.v1.HotfixRequest
 	(*HotfixReport)(nil),            // 83: fleetwave.v1.HotfixReport
-	(*PublishRequest)(nil),          // 84: fleetwave.v1.PublishRequest
-	(*FinishRevertRequest)(nil),     // 85: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 86: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 87: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 88: fleetwave.v1.SteerRequest
-	(*RestartRequest)(nil),          // 89: fleetwave.v1.RestartRequest
-	(*BeginRestart)(nil),            // 90: fleetwave.v1.BeginRestart
-	(*LiftBarRequest)(nil),          // 91: fleetwave.v1.LiftBarRequest
-	(*ChangeTurns)(nil),             // 92: fleetwave.v1.ChangeTurns
-	(*HostNotes)(nil),               // 93: fleetwave.v1.HostNotes
-	(*ApproveRequest)(nil),          // 94: fleetwave.v1.ApproveRequest
-	(Role)(0),                       // 95: fleetwave.v1.Role
-	(*Selector)(nil),                // 96: fleetwave.v1.Selector
-	(Cause)(0),                      // 97: fleetwave.v1.Cause
-	(*Run)(nil),                     // 98: fleetwave.v1.Run
-	(*SecretRef)(nil),               // 99: fleetwave.v1.SecretRef
-	(*AuditRecord)(nil),             // 100: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 101: fleetwave.v1.Access
-	(*DueRollback)(nil),             // 102: fleetwave.v1.DueRollback
-	(*Lingering)(nil),               // 103: fleetwave.v1.Lingering
-	(*Release)(nil),                 // 104: fleetwave.v1.Release
-	(*Rollout)(nil),                 // 105: fleetwave.v1.Rollout
-	(*Policy)(nil),                  // 106: fleetwave.v1.Policy
-	(*Restart)(nil),                 // 107: fleetwave.v1.Restart
-	(*Commit)(nil),                  // 108: fleetwave.v1.Commit
-	(*CanaryRun)(nil),               // 109: fleetwave.v1.CanaryRun
-	(*Incident)(nil),                // 110: fleetwave.v1.Incident
-	(*Hotfix)(nil),                  // 111: fleetwave.v1.Hotfix
-	(*Tryout)(nil),                  // 112: fleetwave.v1.Tryout
-	(*Proposal)(nil),                // 113: fleetwave.v1.Proposal
-	(*Source)(nil),                  // 114: fleetwave.v1.Source
-	(*PinStatus)(nil),               // 115: fleetwave.v1.PinStatus
-	(*ApplyServiceResponse)(nil),    // 116: fleetwave.v1.ApplyServiceResponse
-	(*OrderTarget)(nil),             // 117: fleetwave.v1.OrderTarget
-	(CanaryRun_Result)(0),           // 118: fleetwave.v1.CanaryRun.Result
+	(*SetVariablesRequest)(nil),     // 84: fleetwave.v1.SetVariablesRequest
+	(*FreezeFleetRequest)(nil),      // 85: fleetwave.v1.FreezeFleetRequest
+	(*ThawFleetRequest)(nil),        // 86: fleetwave.v1.ThawFleetRequest
+	(*PublishRequest)(nil),          // 87: fleetwave.v1.PublishRequest
+	(*FinishRevertRequest)(nil),     // 88: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 89: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 90: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 91: fleetwave.v1.SteerRequest
+	(*RestartRequest)(nil),          // 92: fleetwave.v1.RestartRequest
+	(*BeginRestart)(nil),            // 93: fleetwave.v1.BeginRestart
+	(*LiftBarRequest)(nil),          // 94: fleetwave.v1.LiftBarRequest
+	(*ChangeTurns)(nil),             // 95: fleetwave.v1.ChangeTurns
+	(*HostNotes)(nil),               // 96: fleetwave.v1.HostNotes
+	(*ApproveRequest)(nil),          // 97: fleetwave.v1.ApproveRequest
+	(Role)(0),                       // 98: fleetwave.v1.Role
+	(*Selector)(nil),                // 99: fleetwave.v1.Selector
+	(Cause)(0),                      // 100: fleetwave.v1.Cause
+	(*Run)(nil),                     // 101: fleetwave.v1.Run
+	(*SecretRef)(nil),               // 102: fleetwave.v1.SecretRef
+	(*AuditRecord)(nil),             // 103: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 104: fleetwave.v1.Access
+	(*FleetFreeze)(nil),             // 105: fleetwave.v1.FleetFreeze
+	(*DueRollback)(nil),             // 106: fleetwave.v1.DueRollback
+	(*Lingering)(nil),               // 107: fleetwave.v1.Lingering
+	(*Release)(nil),                 // 108: fleetwave.v1.Release
+	(*Rollout)(nil),                 // 109: fleetwave.v1.Rollout
+	(*Policy)(nil),                  // 110: fleetwave.v1.Policy
+	(*Restart)(nil),                 // 111: fleetwave.v1.Restart
+	(*Commit)(nil),                  // 112: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 113: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 114: fleetwave.v1.Incident
+	(*Hotfix)(nil),                  // 115: fleetwave.v1.Hotfix
+	(*DeliverySums)(nil),            // 116: fleetwave.v1.DeliverySums
+	(*Tryout)(nil),                  // 117: fleetwave.v1.Tryout
+	(*Proposal)(nil),                // 118: fleetwave.v1.Proposal
+	(*Source)(nil),                  // 119: fleetwave.v1.Source
+	(*PinStatus)(nil),               // 120: fleetwave.v1.PinStatus
+	(*ApplyServiceResponse)(nil),    // 121: fleetwave.v1.ApplyServiceResponse
+	(*OrderTarget)(nil),             // 122: fleetwave.v1.OrderTarget
+	(CanaryRun_Result)(0),           // 123: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
 	55,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
@@ -7370,145 +7478,150 @@ var file_log_proto_depIdxs = []int32{
 	77,  // 45: fleetwave.v1.Command.start_tryout:type_name -> fleetwave.v1.Done
 	82,  // 46: fleetwave.v1.Command.hotfix:type_name -> fleetwave.v1.HotfixRequest
 	83,  // 47: fleetwave.v1.Command.report_hotfix:type_name -> fleetwave.v1.HotfixReport
-	42,  // 48: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
-	84,  // 49: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
-	14,  // 50: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
-	85,  // 51: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
-	29,  // 52: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
-	86,  // 53: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
-	10,  // 54: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
-	11,  // 55: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
-	12,  // 56: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	16,  // 57: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
-	14,  // 58: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	87,  // 59: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	88,  // 60: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	89,  // 61: fleetwave.v1.Command.restart:type_name -> fleetwave.v1.RestartRequest
-	90,  // 62: fleetwave.v1.Command.begin_restart:type_name -> fleetwave.v1.BeginRestart
-	91,  // 63: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	17,  // 64: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
-	18,  // 65: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
-	19,  // 66: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	92,  // 67: fleetwave.v1.Command.change_turns:type_name -> fleetwave.v1.ChangeTurns
-	93,  // 68: fleetwave.v1.Command.note_hosts:type_name -> fleetwave.v1.HostNotes
-	15,  // 69: fleetwave.v1.Command.review_exclusions:type_name -> fleetwave.v1.ReviewExclusions
-	35,  // 70: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
-	57,  // 71: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	94,  // 72: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	32,  // 73: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	77,  // 74: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	77,  // 75: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
-	44,  // 76: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
-	13,  // 77: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
-	57,  // 78: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	59,  // 79: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	4,   // 80: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	57,  // 81: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	95,  // 82: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	55,  // 83: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	96,  // 84: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	48,  // 85: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
-	55,  // 86: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	45,  // 87: fleetwave.v1.OpenWave.baseline:type_name -> fleetwave.v1.Baseline
-	49,  // 88: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	97,  // 89: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	50,  // 90: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	51,  // 91: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	18,  // 92: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	52,  // 93: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	55,  // 94: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	55,  // 95: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	98,  // 96: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	99,  // 97: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,   // 98: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	55,  // 99: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	57,  // 100: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 101: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	59,  // 102: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	24,  // 103: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	39,  // 104: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	100, // 105: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	100, // 106: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	69,  // 107: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	101, // 108: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	7,   // 109: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
-	40,  // 110: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	102, // 111: fleetwave.v1.ServiceRecord.due_rollback:type_name -> fleetwave.v1.DueRollback
-	103, // 112: fleetwave.v1.ServiceRecord.lingering:type_name -> fleetwave.v1.Lingering
-	104, // 113: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
-	66,  // 114: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	58,  // 115: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	44,  // 116: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
-	45,  // 117: fleetwave.v1.ServiceRecord.baselines:type_name -> fleetwave.v1.Baseline
-	47,  // 118: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
-	105, // 119: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	106, // 120: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	107, // 121: fleetwave.v1.ServiceRecord.restart:type_name -> fleetwave.v1.Restart
-	72,  // 122: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	38,  // 123: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	108, // 124: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	9,   // 125: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	43,  // 126: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
-	26,  // 127: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
-	27,  // 128: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
-	53,  // 129: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	36,  // 130: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	36,  // 131: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
-	22,  // 132: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	35,  // 133: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	21,  // 134: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	109, // 135: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	20,  // 136: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	110, // 137: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	34,  // 138: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	30,  // 139: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	28,  // 140: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	28,  // 141: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
-	41,  // 142: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	98,  // 143: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
-	37,  // 144: fleetwave.v1.ServiceRecord.pins:type_name -> fleetwave.v1.Pin
-	104, // 145: fleetwave.v1.ServiceRecord.deferred_releases:type_name -> fleetwave.v1.Release
-	111, // 146: fleetwave.v1.ServiceRecord.hotfixes:type_name -> fleetwave.v1.Hotfix
-	25,  // 147: fleetwave.v1.ServiceRecord.tryouts:type_name -> fleetwave.v1.TryoutRecord
-	112, // 148: fleetwave.v1.TryoutRecord.tryout:type_name -> fleetwave.v1.Tryout
-	80,  // 149: fleetwave.v1.TryoutRecord.order:type_name -> fleetwave.v1.TryRequest
-	24,  // 150: fleetwave.v1.TryoutRecord.track:type_name -> fleetwave.v1.ServiceRecord
-	66,  // 151: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
-	104, // 152: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	113, // 153: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	69,  // 154: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
-	114, // 155: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
-	54,  // 156: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	113, // 157: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	104, // 158: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	31,  // 159: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	104, // 160: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	104, // 161: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	55,  // 162: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	109, // 163: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	110, // 164: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	108, // 165: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
-	108, // 166: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
-	115, // 167: fleetwave.v1.Notice.pin:type_name -> fleetwave.v1.PinStatus
-	112, // 168: fleetwave.v1.Notice.tryout:type_name -> fleetwave.v1.Tryout
-	104, // 169: fleetwave.v1.Pin.release:type_name -> fleetwave.v1.Release
-	55,  // 170: fleetwave.v1.Pin.since:type_name -> fleetwave.v1.Stamp
-	97,  // 171: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	55,  // 172: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	116, // 173: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
-	57,  // 174: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
-	117, // 175: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
-	108, // 176: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	55,  // 177: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
-	46,  // 178: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
-	118, // 179: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	109, // 180: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	104, // 181: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	182, // [182:182] is the sub-list for method output_type
-	182, // [182:182] is the sub-list for method input_type
-	182, // [182:182] is the sub-list for extension type_name
-	182, // [182:182] is the sub-list for extension extendee
-	0,   // [0:182] is the sub-list for field type_name
+	84,  // 48: fleetwave.v1.Command.set_variables:type_name -> fleetwave.v1.SetVariablesRequest
+	85,  // 49: fleetwave.v1.Command.freeze_fleet:type_name -> fleetwave.v1.FreezeFleetRequest
+	86,  // 50: fleetwave.v1.Command.thaw_fleet:type_name -> fleetwave.v1.ThawFleetRequest
+	42,  // 51: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
+	87,  // 52: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
+	14,  // 53: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
+	88,  // 54: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	29,  // 55: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
+	89,  // 56: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	10,  // 57: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
+	11,  // 58: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
+	12,  // 59: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
+	16,  // 60: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
+	14,  // 61: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	90,  // 62: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	91,  // 63: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	92,  // 64: fleetwave.v1.Command.restart:type_name -> fleetwave.v1.RestartRequest
+	93,  // 65: fleetwave.v1.Command.begin_restart:type_name -> fleetwave.v1.BeginRestart
+	94,  // 66: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	17,  // 67: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
+	18,  // 68: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
+	19,  // 69: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
+	95,  // 70: fleetwave.v1.Command.change_turns:type_name -> fleetwave.v1.ChangeTurns
+	96,  // 71: fleetwave.v1.Command.note_hosts:type_name -> fleetwave.v1.HostNotes
+	15,  // 72: fleetwave.v1.Command.review_exclusions:type_name -> fleetwave.v1.ReviewExclusions
+	35,  // 73: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
+	57,  // 74: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	97,  // 75: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	32,  // 76: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	77,  // 77: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	77,  // 78: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
+	44,  // 79: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
+	13,  // 80: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
+	57,  // 81: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	59,  // 82: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,   // 83: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	57,  // 84: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	98,  // 85: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	55,  // 86: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	99,  // 87: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	48,  // 88: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	55,  // 89: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	45,  // 90: fleetwave.v1.OpenWave.baseline:type_name -> fleetwave.v1.Baseline
+	49,  // 91: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	100, // 92: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	50,  // 93: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	51,  // 94: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	18,  // 95: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	52,  // 96: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	55,  // 97: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	55,  // 98: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	101, // 99: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	102, // 100: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 101: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	55,  // 102: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	57,  // 103: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 104: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	59,  // 105: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	24,  // 106: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	39,  // 107: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	103, // 108: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	103, // 109: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	69,  // 110: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	104, // 111: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	7,   // 112: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
+	40,  // 113: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	105, // 114: fleetwave.v1.Snapshot.fleet_freezes:type_name -> fleetwave.v1.FleetFreeze
+	106, // 115: fleetwave.v1.ServiceRecord.due_rollback:type_name -> fleetwave.v1.DueRollback
+	107, // 116: fleetwave.v1.ServiceRecord.lingering:type_name -> fleetwave.v1.Lingering
+	108, // 117: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
+	66,  // 118: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	58,  // 119: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	44,  // 120: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
+	45,  // 121: fleetwave.v1.ServiceRecord.baselines:type_name -> fleetwave.v1.Baseline
+	47,  // 122: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
+	109, // 123: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	110, // 124: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	111, // 125: fleetwave.v1.ServiceRecord.restart:type_name -> fleetwave.v1.Restart
+	72,  // 126: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	38,  // 127: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	112, // 128: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	9,   // 129: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	43,  // 130: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
+	26,  // 131: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
+	27,  // 132: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
+	53,  // 133: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	36,  // 134: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	36,  // 135: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
+	22,  // 136: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	35,  // 137: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	21,  // 138: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	113, // 139: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	20,  // 140: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	114, // 141: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	34,  // 142: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	30,  // 143: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	28,  // 144: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	28,  // 145: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
+	41,  // 146: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	101, // 147: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
+	37,  // 148: fleetwave.v1.ServiceRecord.pins:type_name -> fleetwave.v1.Pin
+	108, // 149: fleetwave.v1.ServiceRecord.deferred_releases:type_name -> fleetwave.v1.Release
+	115, // 150: fleetwave.v1.ServiceRecord.hotfixes:type_name -> fleetwave.v1.Hotfix
+	116, // 151: fleetwave.v1.ServiceRecord.delivery:type_name -> fleetwave.v1.DeliverySums
+	25,  // 152: fleetwave.v1.ServiceRecord.tryouts:type_name -> fleetwave.v1.TryoutRecord
+	117, // 153: fleetwave.v1.TryoutRecord.tryout:type_name -> fleetwave.v1.Tryout
+	80,  // 154: fleetwave.v1.TryoutRecord.order:type_name -> fleetwave.v1.TryRequest
+	24,  // 155: fleetwave.v1.TryoutRecord.track:type_name -> fleetwave.v1.ServiceRecord
+	66,  // 156: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
+	108, // 157: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	118, // 158: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	69,  // 159: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
+	119, // 160: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
+	54,  // 161: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	118, // 162: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	108, // 163: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	31,  // 164: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	108, // 165: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	108, // 166: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	55,  // 167: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	113, // 168: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	114, // 169: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	112, // 170: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
+	112, // 171: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
+	120, // 172: fleetwave.v1.Notice.pin:type_name -> fleetwave.v1.PinStatus
+	117, // 173: fleetwave.v1.Notice.tryout:type_name -> fleetwave.v1.Tryout
+	108, // 174: fleetwave.v1.Pin.release:type_name -> fleetwave.v1.Release
+	55,  // 175: fleetwave.v1.Pin.since:type_name -> fleetwave.v1.Stamp
+	100, // 176: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	55,  // 177: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	121, // 178: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
+	57,  // 179: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
+	122, // 180: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
+	112, // 181: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	55,  // 182: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
+	46,  // 183: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
+	123, // 184: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	113, // 185: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	108, // 186: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	187, // [187:187] is the sub-list for method output_type
+	187, // [187:187] is the sub-list for method input_type
+	187, // [187:187] is the sub-list for extension type_name
+	187, // [187:187] is the sub-list for extension extendee
+	0,   // [0:187] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -7521,6 +7634,9 @@ func file_log_proto_init() {
 	file_shards_proto_init()
 	file_control_proto_init()
 	file_fleet_proto_init()
+	file_freezes_proto_init()
+	file_report_proto_init()
+	file_variables_proto_init()
 	file_tryout_proto_init()
 	file_restart_proto_init()
 	file_log_proto_msgTypes[0].OneofWrappers = []any{
@@ -7576,6 +7692,9 @@ func file_log_proto_init() {
 		(*Command_Hotfix)(nil),
 		(*Command_ReportHotfix)(nil),
 		(*Command_StartHotfix)(nil),
+		(*Command_SetVariables)(nil),
+		(*Command_FreezeFleet)(nil),
+		(*Command_ThawFleet)(nil),
 		(*Command_BeginRound)(nil),
 		(*Command_Publish)(nil),
 		(*Command_BeginIncident)(nil),

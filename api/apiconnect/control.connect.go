@@ -112,6 +112,17 @@ const (
 	ControlTryProcedure = "/fleetwave.v1.Control/Try"
 	// ControlHotfixProcedure is the fully-qualified name of the Control's Hotfix RPC.
 	ControlHotfixProcedure = "/fleetwave.v1.Control/Hotfix"
+	// ControlSetVariablesProcedure is the fully-qualified name of the Control's SetVariables RPC.
+	ControlSetVariablesProcedure = "/fleetwave.v1.Control/SetVariables"
+	// ControlFreezeFleetProcedure is the fully-qualified name of the Control's FreezeFleet RPC.
+	ControlFreezeFleetProcedure = "/fleetwave.v1.Control/FreezeFleet"
+	// ControlThawFleetProcedure is the fully-qualified name of the Control's ThawFleet RPC.
+	ControlThawFleetProcedure = "/fleetwave.v1.Control/ThawFleet"
+	// ControlGetFleetFreezesProcedure is the fully-qualified name of the Control's GetFleetFreezes RPC.
+	ControlGetFleetFreezesProcedure = "/fleetwave.v1.Control/GetFleetFreezes"
+	// ControlGetDeliveryReportProcedure is the fully-qualified name of the Control's GetDeliveryReport
+	// RPC.
+	ControlGetDeliveryReportProcedure = "/fleetwave.v1.Control/GetDeliveryReport"
 	// ControlPublishProcedure is the fully-qualified name of the Control's Publish RPC.
 	ControlPublishProcedure = "/fleetwave.v1.Control/Publish"
 	// ControlListHostsProcedure is the fully-qualified name of the Control's ListHosts RPC.
@@ -260,6 +271,14 @@ type ControlClient interface {
 	// Has builders build a branch or a tag, and rolls it out even in a freeze. No commit replaces it until the branch has its change.
 	// GetService then has it among its hotfixes.
 	Hotfix(context.Context, *api.HotfixRequest) (*api.Done, error)
+	// Changes a service's variables, and rolls that out. Unlike ApplyService, it needs only the role deploy.
+	SetVariables(context.Context, *api.SetVariablesRequest) (*api.SetVariablesResponse, error)
+	// Freezes every service, until ThawFleet or a stated time.
+	FreezeFleet(context.Context, *api.FreezeFleetRequest) (*api.Done, error)
+	ThawFleet(context.Context, *api.ThawFleetRequest) (*api.Done, error)
+	GetFleetFreezes(context.Context, *api.GetFleetFreezesRequest) (*api.FleetFreezes, error)
+	// Sums up what has been delivered, from daily sums that outlast the rollouts and commits themselves.
+	GetDeliveryReport(context.Context, *api.DeliveryReportRequest) (*api.DeliveryReport, error)
 	// For a service whose builds come from its own CI: hands over a commit's build, or says that it has failed.
 	Publish(context.Context, *api.PublishRequest) (*api.Done, error)
 	ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error)
@@ -516,6 +535,36 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(controlMethods.ByName("Hotfix")),
 			connect.WithClientOptions(opts...),
 		),
+		setVariables: connect.NewClient[api.SetVariablesRequest, api.SetVariablesResponse](
+			httpClient,
+			baseURL+ControlSetVariablesProcedure,
+			connect.WithSchema(controlMethods.ByName("SetVariables")),
+			connect.WithClientOptions(opts...),
+		),
+		freezeFleet: connect.NewClient[api.FreezeFleetRequest, api.Done](
+			httpClient,
+			baseURL+ControlFreezeFleetProcedure,
+			connect.WithSchema(controlMethods.ByName("FreezeFleet")),
+			connect.WithClientOptions(opts...),
+		),
+		thawFleet: connect.NewClient[api.ThawFleetRequest, api.Done](
+			httpClient,
+			baseURL+ControlThawFleetProcedure,
+			connect.WithSchema(controlMethods.ByName("ThawFleet")),
+			connect.WithClientOptions(opts...),
+		),
+		getFleetFreezes: connect.NewClient[api.GetFleetFreezesRequest, api.FleetFreezes](
+			httpClient,
+			baseURL+ControlGetFleetFreezesProcedure,
+			connect.WithSchema(controlMethods.ByName("GetFleetFreezes")),
+			connect.WithClientOptions(opts...),
+		),
+		getDeliveryReport: connect.NewClient[api.DeliveryReportRequest, api.DeliveryReport](
+			httpClient,
+			baseURL+ControlGetDeliveryReportProcedure,
+			connect.WithSchema(controlMethods.ByName("GetDeliveryReport")),
+			connect.WithClientOptions(opts...),
+		),
 		publish: connect.NewClient[api.PublishRequest, api.Done](
 			httpClient,
 			baseURL+ControlPublishProcedure,
@@ -665,63 +714,68 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 
 // controlClient implements ControlClient.
 type controlClient struct {
-	applyService     *connect.Client[api.ApplyServiceRequest, api.ApplyServiceResponse]
-	deleteService    *connect.Client[api.ServiceOrder, api.Done]
-	getService       *connect.Client[api.GetServiceRequest, api.GetServiceResponse]
-	listServices     *connect.Client[api.ListServicesRequest, api.ListServicesResponse]
-	freeze           *connect.Client[api.ServiceOrder, api.Done]
-	thaw             *connect.Client[api.ServiceOrder, api.Done]
-	setSecret        *connect.Client[api.SetSecretRequest, api.SetSecretResponse]
-	listSecrets      *connect.Client[api.ListSecretsRequest, api.ListSecretsResponse]
-	deleteSecret     *connect.Client[api.DeleteSecretRequest, api.Done]
-	registerBuild    *connect.Client[api.RegisterBuildRequest, api.RegisterBuildResponse]
-	getStoresToAvoid *connect.Client[api.GetStoresToAvoidRequest, api.GetStoresToAvoidResponse]
-	getBuild         *connect.Client[api.GetBuildRequest, api.Build]
-	startRollout     *connect.Client[api.StartRolloutRequest, api.Rollout]
-	getRollout       *connect.Client[api.GetRolloutRequest, api.Rollout]
-	listRollouts     *connect.Client[api.ListRolloutsRequest, api.ListRolloutsResponse]
-	findTarget       *connect.Client[api.FindTargetRequest, api.FindTargetResponse]
-	previewRollback  *connect.Client[api.RollbackRequest, api.RollbackPreview]
-	rollback         *connect.Client[api.RollbackRequest, api.Rollout]
-	liftBar          *connect.Client[api.LiftBarRequest, api.Done]
-	steer            *connect.Client[api.SteerRequest, api.Rollout]
-	restart          *connect.Client[api.RestartRequest, api.RestartResponse]
-	approve          *connect.Client[api.ApproveRequest, api.Rollout]
-	getCommit        *connect.Client[api.GetCommitRequest, api.GetCommitResponse]
-	listCommits      *connect.Client[api.ListCommitsRequest, api.ListCommitsResponse]
-	listCanaryRuns   *connect.Client[api.ListCanaryRunsRequest, api.ListCanaryRunsResponse]
-	rebuild          *connect.Client[api.RebuildRequest, api.Done]
-	holdCommit       *connect.Client[api.CommitOrder, api.Done]
-	freeCommit       *connect.Client[api.CommitOrder, api.Done]
-	acceptTip        *connect.Client[api.CommitOrder, api.Done]
-	pin              *connect.Client[api.PinRequest, api.Done]
-	unpin            *connect.Client[api.UnpinRequest, api.Done]
-	try              *connect.Client[api.TryRequest, api.TryResponse]
-	hotfix           *connect.Client[api.HotfixRequest, api.Done]
-	publish          *connect.Client[api.PublishRequest, api.Done]
-	listHosts        *connect.Client[api.ListHostsRequest, api.ListHostsResponse]
-	listEndpoints    *connect.Client[api.ListEndpointsRequest, api.ListEndpointsResponse]
-	changeNode       *connect.Client[api.ChangeNodeRequest, api.Node]
-	createToken      *connect.Client[api.CreateTokenRequest, api.CreateTokenResponse]
-	revokeTokens     *connect.Client[api.RevokeTokensRequest, api.Done]
-	setAccess        *connect.Client[api.SetAccessRequest, api.Done]
-	getAccess        *connect.Client[api.GetAccessRequest, api.GetAccessResponse]
-	setLimits        *connect.Client[api.SetLimitsRequest, api.Done]
-	finishUpgrade    *connect.Client[api.FinishUpgradeRequest, api.Done]
-	listAudit        *connect.Client[api.ListAuditRequest, api.ListAuditResponse]
-	listEvents       *connect.Client[api.ListEventsRequest, api.ListEventsResponse]
-	getKeyUse        *connect.Client[api.GetKeyUseRequest, api.GetKeyUseResponse]
-	changeController *connect.Client[api.ChangeControllerRequest, api.Done]
-	handOver         *connect.Client[api.HandOverRequest, api.Done]
-	backup           *connect.Client[api.BackupRequest, api.BackupPart]
-	rotateKeys       *connect.Client[api.KeysRequest, api.Done]
-	retireKeys       *connect.Client[api.KeysRequest, api.Done]
-	setRecoveryKey   *connect.Client[api.SetRecoveryKeyRequest, api.Done]
-	describe         *connect.Client[api.DescribeRequest, api.DescribeResponse]
-	overrule         *connect.Client[api.OverruleRequest, api.Done]
-	restore          *connect.Client[api.BackupPart, api.RestoreResponse]
-	keep             *connect.Client[api.KeepRequest, api.GetServiceResponse]
-	record           *connect.Client[api.RecordRequest, api.Done]
+	applyService      *connect.Client[api.ApplyServiceRequest, api.ApplyServiceResponse]
+	deleteService     *connect.Client[api.ServiceOrder, api.Done]
+	getService        *connect.Client[api.GetServiceRequest, api.GetServiceResponse]
+	listServices      *connect.Client[api.ListServicesRequest, api.ListServicesResponse]
+	freeze            *connect.Client[api.ServiceOrder, api.Done]
+	thaw              *connect.Client[api.ServiceOrder, api.Done]
+	setSecret         *connect.Client[api.SetSecretRequest, api.SetSecretResponse]
+	listSecrets       *connect.Client[api.ListSecretsRequest, api.ListSecretsResponse]
+	deleteSecret      *connect.Client[api.DeleteSecretRequest, api.Done]
+	registerBuild     *connect.Client[api.RegisterBuildRequest, api.RegisterBuildResponse]
+	getStoresToAvoid  *connect.Client[api.GetStoresToAvoidRequest, api.GetStoresToAvoidResponse]
+	getBuild          *connect.Client[api.GetBuildRequest, api.Build]
+	startRollout      *connect.Client[api.StartRolloutRequest, api.Rollout]
+	getRollout        *connect.Client[api.GetRolloutRequest, api.Rollout]
+	listRollouts      *connect.Client[api.ListRolloutsRequest, api.ListRolloutsResponse]
+	findTarget        *connect.Client[api.FindTargetRequest, api.FindTargetResponse]
+	previewRollback   *connect.Client[api.RollbackRequest, api.RollbackPreview]
+	rollback          *connect.Client[api.RollbackRequest, api.Rollout]
+	liftBar           *connect.Client[api.LiftBarRequest, api.Done]
+	steer             *connect.Client[api.SteerRequest, api.Rollout]
+	restart           *connect.Client[api.RestartRequest, api.RestartResponse]
+	approve           *connect.Client[api.ApproveRequest, api.Rollout]
+	getCommit         *connect.Client[api.GetCommitRequest, api.GetCommitResponse]
+	listCommits       *connect.Client[api.ListCommitsRequest, api.ListCommitsResponse]
+	listCanaryRuns    *connect.Client[api.ListCanaryRunsRequest, api.ListCanaryRunsResponse]
+	rebuild           *connect.Client[api.RebuildRequest, api.Done]
+	holdCommit        *connect.Client[api.CommitOrder, api.Done]
+	freeCommit        *connect.Client[api.CommitOrder, api.Done]
+	acceptTip         *connect.Client[api.CommitOrder, api.Done]
+	pin               *connect.Client[api.PinRequest, api.Done]
+	unpin             *connect.Client[api.UnpinRequest, api.Done]
+	try               *connect.Client[api.TryRequest, api.TryResponse]
+	hotfix            *connect.Client[api.HotfixRequest, api.Done]
+	setVariables      *connect.Client[api.SetVariablesRequest, api.SetVariablesResponse]
+	freezeFleet       *connect.Client[api.FreezeFleetRequest, api.Done]
+	thawFleet         *connect.Client[api.ThawFleetRequest, api.Done]
+	getFleetFreezes   *connect.Client[api.GetFleetFreezesRequest, api.FleetFreezes]
+	getDeliveryReport *connect.Client[api.DeliveryReportRequest, api.DeliveryReport]
+	publish           *connect.Client[api.PublishRequest, api.Done]
+	listHosts         *connect.Client[api.ListHostsRequest, api.ListHostsResponse]
+	listEndpoints     *connect.Client[api.ListEndpointsRequest, api.ListEndpointsResponse]
+	changeNode        *connect.Client[api.ChangeNodeRequest, api.Node]
+	createToken       *connect.Client[api.CreateTokenRequest, api.CreateTokenResponse]
+	revokeTokens      *connect.Client[api.RevokeTokensRequest, api.Done]
+	setAccess         *connect.Client[api.SetAccessRequest, api.Done]
+	getAccess         *connect.Client[api.GetAccessRequest, api.GetAccessResponse]
+	setLimits         *connect.Client[api.SetLimitsRequest, api.Done]
+	finishUpgrade     *connect.Client[api.FinishUpgradeRequest, api.Done]
+	listAudit         *connect.Client[api.ListAuditRequest, api.ListAuditResponse]
+	listEvents        *connect.Client[api.ListEventsRequest, api.ListEventsResponse]
+	getKeyUse         *connect.Client[api.GetKeyUseRequest, api.GetKeyUseResponse]
+	changeController  *connect.Client[api.ChangeControllerRequest, api.Done]
+	handOver          *connect.Client[api.HandOverRequest, api.Done]
+	backup            *connect.Client[api.BackupRequest, api.BackupPart]
+	rotateKeys        *connect.Client[api.KeysRequest, api.Done]
+	retireKeys        *connect.Client[api.KeysRequest, api.Done]
+	setRecoveryKey    *connect.Client[api.SetRecoveryKeyRequest, api.Done]
+	describe          *connect.Client[api.DescribeRequest, api.DescribeResponse]
+	overrule          *connect.Client[api.OverruleRequest, api.Done]
+	restore           *connect.Client[api.BackupPart, api.RestoreResponse]
+	keep              *connect.Client[api.KeepRequest, api.GetServiceResponse]
+	record            *connect.Client[api.RecordRequest, api.Done]
 }
 
 // ApplyService calls fleetwave.v1.Control.ApplyService.
@@ -1021,6 +1075,51 @@ func (c *controlClient) Hotfix(ctx context.Context, req *api.HotfixRequest) (*ap
 	return nil, err
 }
 
+// SetVariables calls fleetwave.v1.Control.SetVariables.
+func (c *controlClient) SetVariables(ctx context.Context, req *api.SetVariablesRequest) (*api.SetVariablesResponse, error) {
+	response, err := c.setVariables.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// FreezeFleet calls fleetwave.v1.Control.FreezeFleet.
+func (c *controlClient) FreezeFleet(ctx context.Context, req *api.FreezeFleetRequest) (*api.Done, error) {
+	response, err := c.freezeFleet.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ThawFleet calls fleetwave.v1.Control.ThawFleet.
+func (c *controlClient) ThawFleet(ctx context.Context, req *api.ThawFleetRequest) (*api.Done, error) {
+	response, err := c.thawFleet.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetFleetFreezes calls fleetwave.v1.Control.GetFleetFreezes.
+func (c *controlClient) GetFleetFreezes(ctx context.Context, req *api.GetFleetFreezesRequest) (*api.FleetFreezes, error) {
+	response, err := c.getFleetFreezes.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetDeliveryReport calls fleetwave.v1.Control.GetDeliveryReport.
+func (c *controlClient) GetDeliveryReport(ctx context.Context, req *api.DeliveryReportRequest) (*api.DeliveryReport, error) {
+	response, err := c.getDeliveryReport.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Publish calls fleetwave.v1.Control.Publish.
 func (c *controlClient) Publish(ctx context.Context, req *api.PublishRequest) (*api.Done, error) {
 	response, err := c.publish.CallUnary(ctx, connect.NewRequest(req))
@@ -1289,6 +1388,14 @@ type ControlHandler interface {
 	// Has builders build a branch or a tag, and rolls it out even in a freeze. No commit replaces it until the branch has its change.
 	// GetService then has it among its hotfixes.
 	Hotfix(context.Context, *api.HotfixRequest) (*api.Done, error)
+	// Changes a service's variables, and rolls that out. Unlike ApplyService, it needs only the role deploy.
+	SetVariables(context.Context, *api.SetVariablesRequest) (*api.SetVariablesResponse, error)
+	// Freezes every service, until ThawFleet or a stated time.
+	FreezeFleet(context.Context, *api.FreezeFleetRequest) (*api.Done, error)
+	ThawFleet(context.Context, *api.ThawFleetRequest) (*api.Done, error)
+	GetFleetFreezes(context.Context, *api.GetFleetFreezesRequest) (*api.FleetFreezes, error)
+	// Sums up what has been delivered, from daily sums that outlast the rollouts and commits themselves.
+	GetDeliveryReport(context.Context, *api.DeliveryReportRequest) (*api.DeliveryReport, error)
 	// For a service whose builds come from its own CI: hands over a commit's build, or says that it has failed.
 	Publish(context.Context, *api.PublishRequest) (*api.Done, error)
 	ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error)
@@ -1541,6 +1648,36 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(controlMethods.ByName("Hotfix")),
 		connect.WithHandlerOptions(opts...),
 	)
+	controlSetVariablesHandler := connect.NewUnaryHandlerSimple(
+		ControlSetVariablesProcedure,
+		svc.SetVariables,
+		connect.WithSchema(controlMethods.ByName("SetVariables")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlFreezeFleetHandler := connect.NewUnaryHandlerSimple(
+		ControlFreezeFleetProcedure,
+		svc.FreezeFleet,
+		connect.WithSchema(controlMethods.ByName("FreezeFleet")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlThawFleetHandler := connect.NewUnaryHandlerSimple(
+		ControlThawFleetProcedure,
+		svc.ThawFleet,
+		connect.WithSchema(controlMethods.ByName("ThawFleet")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlGetFleetFreezesHandler := connect.NewUnaryHandlerSimple(
+		ControlGetFleetFreezesProcedure,
+		svc.GetFleetFreezes,
+		connect.WithSchema(controlMethods.ByName("GetFleetFreezes")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlGetDeliveryReportHandler := connect.NewUnaryHandlerSimple(
+		ControlGetDeliveryReportProcedure,
+		svc.GetDeliveryReport,
+		connect.WithSchema(controlMethods.ByName("GetDeliveryReport")),
+		connect.WithHandlerOptions(opts...),
+	)
 	controlPublishHandler := connect.NewUnaryHandlerSimple(
 		ControlPublishProcedure,
 		svc.Publish,
@@ -1753,6 +1890,16 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlTryHandler.ServeHTTP(w, r)
 		case ControlHotfixProcedure:
 			controlHotfixHandler.ServeHTTP(w, r)
+		case ControlSetVariablesProcedure:
+			controlSetVariablesHandler.ServeHTTP(w, r)
+		case ControlFreezeFleetProcedure:
+			controlFreezeFleetHandler.ServeHTTP(w, r)
+		case ControlThawFleetProcedure:
+			controlThawFleetHandler.ServeHTTP(w, r)
+		case ControlGetFleetFreezesProcedure:
+			controlGetFleetFreezesHandler.ServeHTTP(w, r)
+		case ControlGetDeliveryReportProcedure:
+			controlGetDeliveryReportHandler.ServeHTTP(w, r)
 		case ControlPublishProcedure:
 			controlPublishHandler.ServeHTTP(w, r)
 		case ControlListHostsProcedure:
@@ -1940,6 +2087,26 @@ func (UnimplementedControlHandler) Try(context.Context, *api.TryRequest) (*api.T
 
 func (UnimplementedControlHandler) Hotfix(context.Context, *api.HotfixRequest) (*api.Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Hotfix is not implemented"))
+}
+
+func (UnimplementedControlHandler) SetVariables(context.Context, *api.SetVariablesRequest) (*api.SetVariablesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.SetVariables is not implemented"))
+}
+
+func (UnimplementedControlHandler) FreezeFleet(context.Context, *api.FreezeFleetRequest) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.FreezeFleet is not implemented"))
+}
+
+func (UnimplementedControlHandler) ThawFleet(context.Context, *api.ThawFleetRequest) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.ThawFleet is not implemented"))
+}
+
+func (UnimplementedControlHandler) GetFleetFreezes(context.Context, *api.GetFleetFreezesRequest) (*api.FleetFreezes, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.GetFleetFreezes is not implemented"))
+}
+
+func (UnimplementedControlHandler) GetDeliveryReport(context.Context, *api.DeliveryReportRequest) (*api.DeliveryReport, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.GetDeliveryReport is not implemented"))
 }
 
 func (UnimplementedControlHandler) Publish(context.Context, *api.PublishRequest) (*api.Done, error) {

@@ -13,7 +13,7 @@ import (
 // what a command cannot change: ended rollouts and canary runs and, unless allCommits is set, the commits that shipped long ago.
 func (br *Branch) CopyRecord(allCommits bool) *api.ServiceRecord {
 	shallow := fleet.ShallowCopy(br.ServiceRecord)
-	shallow.Rollouts, shallow.CanaryRuns, shallow.Goal = nil, nil, nil
+	shallow.Rollouts, shallow.CanaryRuns, shallow.Goal, shallow.Delivery = nil, nil, nil, nil
 	if !allCommits {
 		shallow.Commits = br.window()
 	}

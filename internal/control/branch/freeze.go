@@ -30,7 +30,7 @@ func WithReason(reasons, reason string) string {
 
 // AddFreeze freezes the service, on an operator's order unless that is empty.
 func (br Editor) AddFreeze(operator, reason string) {
-	if br.FrozenBecause == "" {
+	if br.FrozenBecause = br.OwnFreeze(); br.FrozenBecause == "" {
 		br.FrozenBy = nil
 	} else if named := operatorInReason.FindStringSubmatch(br.FrozenBecause); br.FrozenBy == nil && named != nil {
 		br.FrozenBy = named[1:]
@@ -56,6 +56,10 @@ func (br Editor) freeze(by, reason string) error {
 
 // Thaw ends the freeze, unless that takes a flag that the order lacks. The order is nil if no operator has asked for this.
 func (br Editor) Thaw(by string, order *api.ServiceOrder) error {
+	if br.FrozenBecause == fleet.FrozenWithFleet {
+		return rejection.Conflictf("%s is frozen only with the whole fleet (%s): run `fleetwave thaw --fleet`, or give one order with --despite-freeze",
+			br.Name(), fleet.DescribeFleetFreezes(br.FleetFreezes()))
+	}
 	if br.FrozenBecause != "" && len(br.FrozenBy) > 1 && order != nil && !order.All && order.FrozenBecause == "" {
 		return rejection.Conflictf("several operators have frozen %s (%s): once none of them needs that any more, run `fleetwave thaw %[1]s --all`",
 			br.Name(), br.FrozenBecause)
@@ -70,13 +74,17 @@ func (br Editor) Thaw(by string, order *api.ServiceOrder) error {
 		return rejection.Conflictf("build %s of %s was shipped by hand and is no commit's, so the next commit would replace it: "+
 			"once its fix is merged, or if it is not needed, run `fleetwave thaw %[2]s --replace-hotfix`", fleet.Short(hotfix.Build), br.Name())
 	}
+	br.endFreeze()
+	br.registry.Record(by, "thawed %s%s%s", br.Name(), replacing, fleet.Suffix(": ", order.GetReason()))
+	return nil
+}
+
+func (br Editor) endFreeze() {
 	if br.FrozenBecause != "" {
 		br.ThawedSeq = lists.At(br.Commits, len(br.Commits)-1).GetSeq()
 		br.settleFloor()
 	}
 	br.FrozenBecause, br.FrozenBy = "", nil
-	br.registry.Record(by, "thawed %s%s%s", br.Name(), replacing, fleet.Suffix(": ", order.GetReason()))
-	return nil
 }
 
 // RolledBackCommits returns the commits that a thaw would send out again after a rollback, and when that was.

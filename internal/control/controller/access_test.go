@@ -58,7 +58,7 @@ func TestAStolenCredentialOrdersNothing(t *testing.T) {
 		enrol(t, admin, api.Role_ROLE_VIEW):                               reads,
 		enrol(t, admin, api.Role_ROLE_DEPLOY): append(reads, "RegisterBuild", "StartRollout",
 			"FindTarget", "PreviewRollback", "Rollback", "Restart", "Rebuild", "Publish", "Steer", "Approve", "Freeze", "Thaw", "HoldCommit", "FreeCommit", "AcceptTip",
-			"Pin", "Unpin"),
+			"SetVariables", "SetSecret", "FreezeFleet", "ThawFleet", "Pin", "Unpin"),
 	}
 	for id, allowed := range may {
 		web := wire.HTTPClient(id, api.Role_ROLE_CONTROLLER)

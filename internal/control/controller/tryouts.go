@@ -25,7 +25,7 @@ func (control) Try(ctx context.Context, req *api.TryRequest) (*api.TryResponse, 
 func (t *term) checkRights(ctx context.Context, cmd *api.Command) error {
 	req := cmd.GetTry()
 	if req == nil {
-		return checkMayOrder(ctx, cmd.Service)
+		return checkMayOrder(ctx, cmp.Or(cmd.Service, cmd.GetSetSecret().GetService()))
 	}
 	who, named := caller(ctx), false
 	err := t.awaitDurable(ctx, func() bool {

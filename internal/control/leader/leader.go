@@ -75,7 +75,7 @@ type Leader struct {
 
 	// ticks carries the commands that concern no service: the term's first, and those that only record the time.
 	ticks proposalSlot
-	// reviews carries those that end exclusions and drains.
+	// reviews carries those that end exclusions, drains and freezes of the fleet.
 	reviews proposalSlot
 }
 
@@ -114,7 +114,9 @@ func (l *Leader) Step(now *api.Stamp) (out Effects) {
 	l.extension.step(&out, now)
 	l.longPermits.step(&out, now)
 	if !l.reviews.inFlight && l.durability.mayDecide() {
-		if review := l.ReviewExclusions(); review != nil {
+		if thaw := l.State.EndOfFleetFreezes(now); thaw != nil {
+			l.reviews.propose(&out, now, &Proposal{Command: thaw})
+		} else if review := l.ReviewExclusions(); review != nil {
 			l.reviews.propose(&out, now, &Proposal{Command: review})
 		} else if end := l.EndDrains(); end != nil {
 			l.reviews.propose(&out, now, &Proposal{Command: end})

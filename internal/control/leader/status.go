@@ -84,7 +84,7 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 	status.Restart = svc.DescribeRestart()
 	status.After, status.Followers, status.Stranded = svc.Spec.After, fleet.FirstNames(svc.Followers), svc.Stranded()
 	status.LacksReplace, status.Pins = svc.LacksReplace(), s.pins(svc)
-	status.Hotfixes = svc.DescribeHotfixes()
+	status.Hotfixes, status.FleetFreezes = svc.DescribeHotfixes(), svc.FleetFreezes()
 	status.Tryouts = live.rollouts.Tryouts.Describe(svc)
 	s.addWhatWaitsDoNotShow(status, svc)
 	s.addTurns(status, svc)

@@ -84,7 +84,7 @@ func TargetOfReceipt(r *api.OrderReceipt, repeat *api.Command) *api.OrderTarget 
 
 // reasonChecksum tells two people's freezes apart, which have nothing but their reasons. It is zero for other orders.
 func reasonChecksum(cmd *api.Command) uint32 {
-	return crc32.ChecksumIEEE([]byte(cmd.GetFreeze().GetReason()))
+	return crc32.ChecksumIEEE([]byte(cmd.GetFreeze().GetReason() + cmd.GetFreezeFleet().GetReason()))
 }
 
 func orderedBuild(cmd *api.Command) string {
@@ -159,6 +159,8 @@ func orderDigest(cmd *api.Command) []byte {
 		}
 	case *api.Command_SetSecret: // The id stands for the value, which is encrypted differently each time.
 		kind.SetSecret.Ciphertext, kind.SetSecret.Generation = nil, 0
+	case *api.Command_ThawFleet: // A repeat finds those ended.
+		kind.ThawFleet.Freezes = nil
 	case *api.Command_CreateToken: // Another admin may repeat it.
 		kind.CreateToken.BySession = false
 	case *api.Command_RotateKeys: // The leader chooses these two, by the keys that the fleet has now.

@@ -24,7 +24,10 @@ const (
 
 // NoteLoss has a service wait for that order. It also freezes it, since a freeze or a bar may be among what was lost.
 func (k Keeper) NoteLoss(fromBackup bool) {
-	k.DespiteFreezeSequence = 0
+	k.DespiteFreezeSequence, k.FrozenBecause = 0, k.OwnFreeze()
+	for _, change := range k.Changes {
+		change.DespiteFreeze = ""
+	}
 	k.Restart = nil // It may have been carried out, or cancelled.
 	if h := k.PendingHotfix(); h != nil {
 		h.Failure = whyForgotten
@@ -53,7 +56,7 @@ func (k Keeper) AwaitOperator() bool {
 func (k Keeper) CheckNoLoss(cmd *api.Command) error {
 	switch cmd.Kind.(type) {
 	case *api.Command_StartRollout, *api.Command_Restart, *api.Command_Rollback, *api.Command_Steer, *api.Command_Thaw, *api.Command_Pin, *api.Command_Unpin,
-		*api.Command_Hotfix, *api.Command_Try:
+		*api.Command_Hotfix, *api.Command_Try, *api.Command_SetVariables:
 		if k.Loss != nil {
 			return rejection.Conflictf("the controllers may have lost decisions about %s: first say what its hosts are to run, with `fleetwave keep %[1]s`", k.Name())
 		}

@@ -16,7 +16,7 @@ const watchedRollouts = 2
 // state. They are encoded only once, and copies of the state share them.
 func isFixed(parent, m proto.Message) bool {
 	switch m := m.(type) {
-	case *api.AuditRecord, *api.OrderReceipt, *api.MemberList, *api.Goal, *api.Bar, *api.CanaryRun, *api.Notice:
+	case *api.AuditRecord, *api.OrderReceipt, *api.MemberList, *api.Goal, *api.Bar, *api.CanaryRun, *api.Notice, *api.DeliverySums:
 		return true
 	case *api.Rollout:
 		svc, ok := parent.(*api.ServiceRecord)

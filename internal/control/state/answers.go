@@ -62,7 +62,7 @@ func (s *State) Answered(cmd *api.Command) (Result, bool) {
 		return Result{Err: rejection.Conflictf("the order with the key %q was carried out long ago, and its rollout %s is no longer on record: "+
 			"to give it again, use a new key", cmd.Key, r.Rollout)}, true
 	}
-	return Result{Rollout: r.Rollout, SecretVersion: r.SecretVersion, SecretUnchanged: r.SecretUnchanged}, true
+	return Result{Rollout: r.Rollout, SecretVersion: r.SecretVersion, SecretUnchanged: r.SecretUnchanged, SettingsRevision: r.SettingsRevision}, true
 }
 
 // noteAnswer completes the receipt of an order that has been carried out.
@@ -98,6 +98,7 @@ func (s *State) completeReceipt(r *api.OrderReceipt, result Result) {
 		return
 	}
 	r.Rollout, r.SecretVersion, r.SecretUnchanged = result.Rollout, result.SecretVersion, result.SecretUnchanged
+	r.SettingsRevision = result.SettingsRevision
 	if rejection, ok := result.Err.(*rejection.Error); ok {
 		r.RejectionKind, r.Rejection = uint32(rejection.Kind), rejection.Message
 		r.Service, r.Applied, r.Node = "", nil, nil // They may be of any size.

@@ -97,8 +97,13 @@ func (s *State) noteFileChanges(svc *Service, by string, spec *api.Service) {
 			c.KnownTo = append(c.KnownTo, by)
 		}
 	}
+	s.guardFileChanges(svc, by, svc.Spec, spec)
+}
+
+// guardFileChanges notes how a file has changed, so that no older copy takes that back unnoticed.
+func (s *State) guardFileChanges(svc *Service, by string, former, spec *api.Service) {
 	for _, read := range fileReadings {
-		before := read(svc.Spec)
+		before := read(former)
 		for _, key := range fleet.DifferingKeys(before, read(spec)) {
 			svc.FileChanges = append(svc.FileChanges, &api.FileChange{
 				Key: checksum(key), FormerValue: checksum(before[key]), MadeFleetMs: s.Now().GetFleetMs(), KnownTo: []string{by},
@@ -106,7 +111,7 @@ func (s *State) noteFileChanges(svc *Service, by string, spec *api.Service) {
 		}
 	}
 	svc.FileChanges = svc.FileChanges[max(0, len(svc.FileChanges)-maxGuardedChanges):]
-	if !proto.Equal(svc.Spec, spec) {
+	if !proto.Equal(former, spec) {
 		svc.FileVersion++
 	}
 }

@@ -26,6 +26,9 @@ func (s *State) PinSecrets(spec *api.Service) error {
 
 // setSecret carries out an order to give a secret a value.
 func (s *State) setSecret(cmd *api.Command, secret *api.Secret) Result {
+	if err := s.checkMaySetSecret(cmd, secret); err != nil {
+		return Result{Err: err}
+	}
 	unchanged := s.hasValueAlready(cmd, secret)
 	if !unchanged {
 		if err := s.addVersion(cmd, secret); err != nil {

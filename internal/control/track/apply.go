@@ -106,6 +106,7 @@ func (tr Editor) Tidy() {
 	tr.trimGoodReleases()
 	tr.noteDataFolders()
 	tr.ForgetOldRollouts(keptRollouts)
+	tr.forgetEndedFreezes()
 	tr.forgetOldChanges()
 	tr.editBranch().Review(tr.deriveSettings())
 	tr.tendTryouts()

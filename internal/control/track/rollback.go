@@ -253,6 +253,7 @@ func (tr Editor) withdraw(w withdrawal) {
 }
 
 func (tr Editor) withdrawFault(w withdrawal, f fault) {
+	tr.sumUpFailure(f)
 	byOperator := w.cause == api.Cause_CAUSE_OPERATOR
 	origin, before, newBuild, covers := f.origin, f.before, f.newBuild, f.covers
 	if bad := w.bad.Release; !byOperator && (sameCode(bad, tr.StableIn(tr.LastStage())) || sameCode(bad, before)) {

@@ -36,7 +36,8 @@ func (tr Editor) enqueue(by string, change *api.SettingsChange) {
 // addChange forgets an earlier change with the same subject, unless hosts have it, are getting it, or are to get it first.
 func (tr Editor) addChange(change *api.SettingsChange) {
 	tr.Changes = append(slices.DeleteFunc(tr.Changes, func(old *api.SettingsChange) bool {
-		return sameSubject(old, change) && old.State != api.SettingsChange_STATE_SHIPPED && !tr.carrying(old) && !goesBefore(old, change)
+		return sameSubject(old, change) && old.State != api.SettingsChange_STATE_SHIPPED && !tr.carrying(old) && !goesBefore(old, change) &&
+			!(tr.passesFreeze(old) && old.State == api.SettingsChange_STATE_WAITING)
 	}), change)
 }
 
@@ -159,6 +160,9 @@ func (tr *Track) changesFor(build string, cmd *api.Command) []*api.SettingsChang
 
 // DueChanges returns the file that is to roll out by itself now, on the stable build, or nil.
 func (tr *Track) DueChanges() []*api.SettingsChange {
+	if due := tr.ChangesDespiteFreeze(); due != nil {
+		return due
+	}
 	if due := withoutSecrets(tr.unheldChanges()); tr.alters(due...) {
 		return due
 	}
@@ -272,7 +276,7 @@ func (tr *Track) PendingSettings() *api.PendingSettings {
 			pending.WithheldSecrets = append(pending.WithheldSecrets, change.Secret.Name)
 		}
 	}
-	pending.Frozen = tr.FrozenBecause != ""
+	pending.Frozen = tr.FrozenBecause != "" && !tr.passesFreeze(cmp.Or(tr.latestApplied(), &api.SettingsChange{}))
 	for _, change := range tr.Changes {
 		newest := change.Secret != nil && slices.ContainsFunc(fleet.SecretRefs(tr.Spec.Run), RefersTo(change.Secret.Id))
 		if newest && change.State == api.SettingsChange_STATE_REJECTED {
@@ -290,7 +294,7 @@ func (tr *Track) PendingSettings() *api.PendingSettings {
 // rollOutSettings starts a rollout of the stable build with the file that is due.
 func (tr Editor) rollOutSettings(revision uint32) (*api.Rollout, error) {
 	due := tr.DueChanges()
-	if len(due) == 0 || revision != tr.SettingsRevision || tr.Running() != nil || tr.FrozenBecause != "" {
+	if len(due) == 0 || revision != tr.SettingsRevision || tr.Running() != nil || tr.FrozenBecause != "" && !tr.passesFreeze(due[0]) {
 		return nil, rejection.Conflictf("revision %d of the settings of %s cannot roll out now", revision, tr.Name())
 	}
 	release := proto.CloneOf(tr.Stable())
@@ -298,7 +302,9 @@ func (tr Editor) rollOutSettings(revision uint32) (*api.Rollout, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.SettingsOnly = true
+	if r.SettingsOnly = true; tr.FrozenBecause != "" && tr.stageThatFreezeKeepsBehind() == nil {
+		tr.DespiteFreezeSequence = r.Release.Sequence
+	}
 	tr.accept(r, due)
 	return r, nil
 }

@@ -73,7 +73,11 @@ func (t *Train) depart(svc *state.Service) rollout.Decision {
 	if due[len(due)-1].Rollout != "" { // Its tries would otherwise begin the pause again each time.
 		retry = cmp.Or(t.PauseForBaseline(svc, 0), retry)
 	}
-	switch held := t.cannotStart(svc, 0, nil); {
+	held := t.cannotStart(svc, 0, nil)
+	if svc.ChangesDespiteFreeze() != nil && !svc.LacksReplace() {
+		held = t.lacksHosts(svc, 0, false)
+	}
+	switch {
 	case held.What != "":
 		return rollout.Decision{Wait: held}
 	case t.Now() < gathering.Ends:
@@ -178,6 +182,8 @@ func (t *Train) lacksHosts(svc *state.Service, stage int, orBlocked bool) rollou
 	switch shortage := t.hostShortageIn(svc, stage, orBlocked); {
 	case svc.CountedIn(stage).IsEmpty() && svc.Drained().Intersects(svc.HostsIn(stage)):
 		return rollout.Waitf("`fleetwave hosts undrain`, since no host is left to count (drained: %s)", t.ListHosts(svc.Drained()))
+	case svc.CountedIn(stage).IsEmpty() && svc.HowToCountAgain(stage) != "":
+		return rollout.Waitf("a host to count: %s", svc.HowToCountAgain(stage))
 	case svc.CountedIn(stage).IsEmpty() && stage > 0:
 		return rollout.Waitf("a host to match the stage")
 	case svc.CountedIn(stage).IsEmpty():

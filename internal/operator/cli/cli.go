@@ -145,10 +145,10 @@ func (a *app) root() *cobra.Command {
 			root.AddCommand(c)
 		}
 	}
-	group("Ship:", a.initCommand(), a.planCommand(), a.applyCommand(), a.secretCommand(), a.shipCommand(), a.hotfixCommand(), a.tryCommand(),
+	group("Ship:", a.initCommand(), a.planCommand(), a.applyCommand(), a.setCommand(), a.secretCommand(), a.shipCommand(), a.hotfixCommand(), a.tryCommand(),
 		a.publishCommand(), a.watchCommand())
 	group("Inspect:", a.statusCommand(), a.dashboardCommand(), a.whereCommand(), a.historyCommand(), a.showCommand(),
-		a.commitsCommand(), a.hostsCommand(), a.endpointsCommand(), a.eventsCommand(), a.logsCommand(), a.auditCommand(), a.doctorCommand())
+		a.commitsCommand(), a.hostsCommand(), a.endpointsCommand(), a.eventsCommand(), a.logsCommand(), a.configCommand(), a.reportCommand(), a.auditCommand(), a.doctorCommand())
 	group("Intervene:", slices.Concat([]*cobra.Command{a.rollbackCommand(), a.restartCommand(), a.approveCommand()}, a.steerCommands(),
 		[]*cobra.Command{a.rebuildCommand(), a.acceptCommand(), a.holdCommand(), a.freeCommand(), a.freezeCommand(), a.thawCommand(),
 			a.pinCommand(), a.unpinCommand(), a.unbarCommand(), a.deleteCommand()})...)

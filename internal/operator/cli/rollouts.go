@@ -91,7 +91,7 @@ func outcome(r *api.Rollout) string {
 	case changesNothing(r):
 		return fmt.Sprintf("changed nothing; succeeded on %d/%d%s", r.Ending.HealthyCount, r.HostCount, inStage(r))
 	case len(r.Ending.Excluded) > 0:
-		return fmt.Sprintf("succeeded on %d/%d%s, with others excluded", r.Ending.HealthyCount, r.HostCount, inStage(r))
+		return fmt.Sprintf("succeeded on %d/%d%s, with others excluded or pinned", r.Ending.HealthyCount, r.HostCount, inStage(r))
 	default:
 		return fmt.Sprintf("succeeded on %d/%d%s", r.Ending.HealthyCount, r.HostCount, inStage(r))
 	}

@@ -55,15 +55,15 @@ func (a *app) serviceOrder(
 	return a.onService(c)
 }
 
-func (a *app) freezeCommand() *cobra.Command {
-	return required(a.serviceOrder("freeze", "Stop a service's commits from rolling out",
-		"Froze %s. Commits queue until `fleetwave thaw %[1]s`.", (*client.Client).Freeze), "reason")
-}
-
 func (a *app) thawCommand() *cobra.Command {
 	var order api.ServiceOrder
-	c := a.order("thaw SERVICE", "Let a service's commits roll out again", func(ctx context.Context, key string, args []string) error {
-		order.Key, order.Service = key, args[0]
+	var wholeFleet bool
+	c := a.order("thaw [SERVICE]", "Let the commits of a service, or of the whole fleet, roll out again", func(ctx context.Context, key string, args []string) error {
+		if order.Key, order.Service = key, optional(args); wholeFleet == (len(args) > 0) {
+			return usageError(serviceOrFleet)
+		} else if wholeFleet {
+			return a.thawFleet(ctx, &order)
+		}
 		if err := a.aim(ctx, &order); err != nil {
 			return err
 		}
@@ -73,13 +73,16 @@ func (a *app) thawCommand() *cobra.Command {
 			return orderError(err, key)
 		}
 		return a.show(done, func() {
-			a.printf("Thawed %s.", order.Service)
+			if a.printf("Thawed %s.", order.Service); a.fetchService(ctx, order.Service).GetFrozenBecause() == fleet.FrozenWithFleet {
+				a.printf("The whole fleet is still frozen, so its commits wait until that ends.")
+			}
 			for _, commit := range again {
 				a.printf("Commit %s was rolled back, and goes out again with the next build.", short(commit))
 			}
 		})
 	})
 	reasonFlag(c, &order.Reason)
+	c.Flags().BoolVar(&wholeFleet, "fleet", false, "end the freeze of the whole fleet, but not those of single services")
 	c.Flags().BoolVar(&order.ReplaceHotfix, "replace-hotfix", false, "go ahead, although the next commit replaces a build that was shipped by hand")
 	c.Flags().BoolVar(&order.ShipAgain, "ship-again", false, "go ahead, although nothing has been merged, held or reverted since a rollback")
 	c.Flags().StringVar(&order.Freeze, "freeze", "", "the `id` of the freeze to end (default: look it up)")

@@ -65,6 +65,7 @@ func Diagnose(nodes *Survey, services []*api.ServiceStatus) []Problem {
 	}
 	problems = append(problems, sourceProblems(services)...)
 	problems = append(problems, shortages(services)...)
+	problems = append(problems, frozenFleet(services)...)
 	for _, s := range services {
 		problems = append(problems, serviceProblems(s)...)
 		problems = append(problems, stragglers(s)...)

@@ -252,7 +252,7 @@ func waitingForOrders(s *api.ServiceStatus) (problems []Problem) {
 			Kind: Stuck, Grave: true, Title: "The hosts of " + s.Service + " get no goal until someone says what they are to run", HoldsUp: []string{s.Service},
 			Detail: sentences("The controllers were restored or overruled, and may name other builds than those that run"), Next: "`fleetwave keep`",
 		})
-	} else if s.FrozenBecause != "" {
+	} else if s.FrozenBecause != "" && s.FrozenBecause != fleet.FrozenWithFleet {
 		p := Problem{
 			Kind: Stuck, Order: "thaw", Title: s.Service + " is frozen until someone thaws it", Detail: sentences("The reason: " + s.FrozenBecause),
 			// After a thaw, any new commit would bring the withdrawn commit's fault back.

@@ -48,6 +48,7 @@ func mountCalls(mux *http.ServeMux) {
 	mux.Handle("POST /api/Rollback", order((*client.Client).Rollback))
 	mux.Handle("POST /api/Steer", order((*client.Client).Steer))
 	mux.Handle("POST /api/Thaw", order((*client.Client).Thaw))
+	mux.Handle("POST /api/GetDeliveryReport", read((*client.Client).GetDeliveryReport))
 	mux.Handle("POST /api/Hotfix", order((*client.Client).Hotfix))
 	mux.Handle("POST /api/Unpin", order((*client.Client).Unpin))
 	mux.Handle("POST /api/Try", order((*client.Client).Try))

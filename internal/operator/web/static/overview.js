@@ -5,6 +5,7 @@ import {clock, count, number, sentence} from './format.js';
 import {orderButton} from './orders.js';
 import {commitLink, link} from './place.js';
 import {holdsUp, problemList, serviceState} from './problems.js';
+import {reportLink} from './report.js';
 import {rolloutState} from './rollouts.js';
 
 // healthBar shows whether hosts are up, on any build that has not been rolled back.
@@ -39,7 +40,7 @@ export function overview(services, problems, controllers) {
   const rolling = services.filter(s => s.rollout && !s.rollout.ending).length;
   return [
     attention(services, problems),
-    h('div.title', h('h1', 'All services'), h('span.about', `${count(services.length, 'service')}, ${number(rolling)} rolling out`)),
+    h('div.title', h('h1', 'All services'), h('span.about', `${count(services.length, 'service')}, ${number(rolling)} rolling out · `, reportLink())),
     h('section.card.services', table(['Service', 'State', 'Healthy hosts', 'Runs', 'Queued', 'Last rollout', 'Waiting for'],
       services.map(s => [
         h('a', {href: link({service: s.service})}, h('b', s.service)),

@@ -6,6 +6,7 @@ import {h, badge, bar, table} from './dom.js';
 import {bytes, clock, count, duration, number, sentence, short} from './format.js';
 import {hostsFound} from './hosts.js';
 import {builtCommit, commitLink, commitLinks, link} from './place.js';
+import {deliveryReport} from './report.js';
 import {rolloutState} from './rollouts.js';
 
 const minHashLength = 4, maxWordsAsked = 200;
@@ -14,6 +15,7 @@ const maxHosts = 100, maxCommits = 500, maxRollouts = 50, maxLogCharacters = 200
 // panelAt returns the function that reads a place's panel, if it has one, and whether to call it again and again.
 export function panelAt(place, services) {
   if (place.find) return {read: () => find(place.find, services()), follows: true};
+  if (place.report) return {read: () => deliveryReport(place)};
   if (place.logs) return {read: () => hostsWithLogs(place), follows: true};
   if (place.host) return {read: () => programLog(place), follows: true};
   if (place.commit) return {read: () => commitWithLog(place), follows: true};

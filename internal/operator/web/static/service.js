@@ -8,6 +8,7 @@ import {mapCard, phases, sizeOf, split} from './map.js';
 import {orderButton} from './orders.js';
 import {builtCommit, commitLink, link, over} from './place.js';
 import {affecting, holdsUp, problemList, serviceState} from './problems.js';
+import {reportLink} from './report.js';
 import {causes, changesNothing, inEarlyBake, lastUndone, onlyRotates, reachOfRollback, rolloutState, succeeded, toUndo, undoable} from './rollouts.js';
 
 export function servicePage({status, problems, rollout, detail, shipped, now}) {
@@ -19,7 +20,7 @@ export function servicePage({status, problems, rollout, detail, shipped, now}) {
   const top = h('div.title', h('h1', service), badge(live ? serviceState(status, problems) : rolloutState(rollout)),
     live ? buttons(status, detail) : h('a.buttons', {href: link({service})}, 'Back to what is happening now'),
     h('span.about', {id: 'about'}, subject ? about(subject, live && runs) : status.stableBuild && [`${runs} build `, h('code', short(status.stableBuild))],
-      rollout && [(subject || status.stableBuild) && ' · ', h('a', {href: over({logs: 'hosts'})}, 'Logs')]));
+      rollout && [(subject || status.stableBuild) && ' · ', h('a', {href: over({logs: 'hosts'})}, 'Logs'), ' · ', reportLink()]));
   const notes = h('div.notes', live && liveNotes(status, problems, now), rollout && verdict(live ? lastUndone(rollout, detail.history) : rollout, rollout, live), missingDetail(detail));
   const story = rollout && timelineCard(rollout, detail.build, now), history = historyCard(detail.history, rollout);
   // A status names only a few of the missing hosts, whereas the history has them all.

@@ -1,0 +1,112 @@
+package cli
+
+import (
+	"context"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+func (a *app) setCommand() *cobra.Command {
+	var secret string
+	var detach bool
+	order := &api.SetVariablesRequest{}
+	c := a.order("set SERVICE [NAME=VALUE]...", "Change a service's variables, or one of its secrets, and roll that out",
+		func(ctx context.Context, key string, args []string) (err error) {
+			order.Key, order.Service = key, args[0]
+			if a.running.Flags().Changed("secret") {
+				if secret == "" || strings.Contains(secret, "=") || len(args) > 1 || len(order.Unset) > 0 {
+					return usageError("--secret takes one name, and goes with no other change: its value is read from standard input")
+				}
+				return a.setSecretOf(ctx, order, secret)
+			}
+			if order.Set, err = parseAssignments(args[1:]); err != nil {
+				return err
+			} else if len(order.Set)+len(order.Unset) == 0 {
+				return usageError("give NAME=VALUE, --unset NAME or --secret NAME")
+			}
+			return a.setVariables(ctx, order, detach)
+		})
+	c.Flags().StringArrayVar(&order.Unset, "unset", nil, "take the variable with this `name` away")
+	c.Flags().StringVar(&secret, "secret", "", "read a new value from standard input, for the secret or its variable with this `name`")
+	c.Flags().BoolVar(&order.DespiteFreeze, "despite-freeze", false, "roll this change out although the service is frozen")
+	c.Flags().BoolVar(&order.Retry, "retry", false, "roll it out although these very values have been rejected")
+	c.Flags().BoolVarP(&detach, "detach", "d", false, "return once it has been ordered, without waiting for its rollout")
+	reasonFlag(c, &order.Reason)
+	return a.onService(c)
+}
+
+func parseAssignments(args []string) (map[string]string, error) {
+	values := map[string]string{}
+	for i, arg := range args {
+		name, value, ok := strings.Cut(arg, "=")
+		if _, repeated := values[name]; !ok || name == "" { // The argument may be a secret that was given by mistake.
+			return nil, usageError("argument %d after the service must be NAME=VALUE", i+1)
+		} else if repeated {
+			return nil, usageError("%s is given twice: keep one", name)
+		}
+		values[name] = value
+	}
+	return values, nil
+}
+
+func (a *app) setVariables(ctx context.Context, order *api.SetVariablesRequest, detach bool) error {
+	repeated, err := a.keyIsUsed(ctx, order.Key, "")
+	if err != nil {
+		return err
+	}
+	set, err := a.client.SetVariables(ctx, order)
+	if err != nil {
+		return orderError(err, order.Key)
+	} else if repeated {
+		a.notef(repeatNote)
+	}
+	now := a.fetchService(ctx, order.Service)
+	switch {
+	case set.Revision == 0:
+		return a.showf(set, "The file of %s has these values, and nothing needs to roll out for them.", order.Service)
+	case now != nil && now.Goal.GetStable() == nil && len(now.Stages) == 0 && now.ActiveRollout == "":
+		return a.showf(set, "The file of %s has these values, and its first build will get them.", order.Service)
+	case detach:
+		return a.show(set, func() { a.printRollsOut(order.Service, set.Revision) })
+	}
+	rollout, err := a.awaitSettings(ctx, order.Service, set.Revision)
+	if err == nil {
+		err = a.watchRollout(ctx, rollout)
+	}
+	return afterOrder(err, "the variables have been set, but their rollout could not be followed")
+}
+
+// setSecretOf is `secret set`, for a secret that the service's programs get.
+func (a *app) setSecretOf(ctx context.Context, order *api.SetVariablesRequest, name string) error {
+	now, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: order.Service})
+	if err != nil {
+		return refusedError(err)
+	}
+	run := now.Service.GetRun()
+	layers, found := append([]*api.Override{{Secrets: run.GetSecrets()}}, run.GetOverrides()...), map[string]bool{}
+	var secret string
+	for _, layer := range layers {
+		for variable, ref := range layer.Secrets {
+			if variable == name || ref.Name == name {
+				secret, found[ref.Name] = ref.Name, true
+			}
+		}
+	}
+	if len(found) == 0 {
+		return usageError("the programs of %s get no secret called %s: `fleetwave config %[1]s` shows their variables", order.Service, name)
+	} else if len(found) > 1 {
+		return usageError("%s stands for several secrets: name one, with `fleetwave secret set %s NAME`", name, order.Service)
+	}
+	value, err := a.readSecret(ctx)
+	if err != nil {
+		return refusedError(err)
+	}
+	set, err := a.client.SetSecret(ctx, &api.SetSecretRequest{Key: order.Key, Service: order.Service, Name: secret, Value: value, RollOut: true, Retry: order.Retry})
+	if err != nil {
+		return orderError(err, order.Key)
+	}
+	return a.show(set, func() { a.printSecretSet(order.Service, secret, set) })
+}
