@@ -21,6 +21,7 @@ taken it along. To refuse in those cases would fail exactly in a freeze, when a 
 of what hosts are to have anyway, and repeats its edit in the files that stay behind.
 
 A change that may pass a freeze is marked with that freeze's id. A later freeze has another id, and so stops it, as it stops a `ship`.
+At first no later file could replace such a change. One of 80 days of `explore --days --with teams` then shipped a flag that a file had just taken back. Now only a file that keeps the change lets it go first.
 
 With stages, new settings travel with the first stage's build. If a freeze is keeping that build from a later stage, the order is refused. Giving each stage the change on its own
 build, as secrets are given, would be better, and is not built.

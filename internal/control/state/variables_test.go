@@ -85,6 +85,10 @@ func TestAVariablePassesOnlyTheFreezeThatItsOrderMeant(t *testing.T) {
 	wantEnv(l, "FLAG:on")
 
 	l.Must(setByTeam("FLAG", "off", "--despite-freeze"))
+	applyRun(l, true, withEnv("FLAG", "on"))
+	rejected(l, nextSettings(l), "cannot roll out")
+
+	l.Must(setByTeam("FLAG", "off", "--despite-freeze"))
 	l.Must(freezeOf("touch nothing"))
 	rejected(l, nextSettings(l), "cannot roll out")
 }

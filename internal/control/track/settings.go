@@ -36,8 +36,7 @@ func (tr Editor) enqueue(by string, change *api.SettingsChange) {
 // addChange forgets an earlier change with the same subject, unless hosts have it, are getting it, or are to get it first.
 func (tr Editor) addChange(change *api.SettingsChange) {
 	tr.Changes = append(slices.DeleteFunc(tr.Changes, func(old *api.SettingsChange) bool {
-		return sameSubject(old, change) && old.State != api.SettingsChange_STATE_SHIPPED && !tr.carrying(old) && !goesBefore(old, change) &&
-			!(tr.passesFreeze(old) && old.State == api.SettingsChange_STATE_WAITING)
+		return sameSubject(old, change) && old.State != api.SettingsChange_STATE_SHIPPED && !tr.carrying(old) && !goesBefore(old, change) && !tr.overtakes(old, change)
 	}), change)
 }
 

@@ -35,6 +35,15 @@ func (tr *Track) passesFreeze(change *api.SettingsChange) bool {
 	return change.DespiteFreeze != "" && change.DespiteFreeze == tr.FreezeID()
 }
 
+// overtakes reports whether a change is to pass the freeze, ahead of a later file that has all of it too.
+func (tr *Track) overtakes(urgent, later *api.SettingsChange) bool {
+	if !tr.passesFreeze(urgent) || urgent.State != api.SettingsChange_STATE_WAITING || tr.passesFreeze(later) {
+		return false
+	}
+	kept, of := keptChanges(tr.newestRelease().GetRun(), urgent.Run, later.Run)
+	return kept == of
+}
+
 // goesOutUnasked reports whether a waiting file is rolling out, or will without a build or a thaw.
 func (tr *Track) goesOutUnasked(change *api.SettingsChange) bool {
 	return tr.carrying(change) || change.State == api.SettingsChange_STATE_WAITING && !change.Held && (tr.FrozenBecause == "" || tr.passesFreeze(change))
@@ -96,7 +105,7 @@ func (tr Editor) SetVariables(by string, order *api.SetVariablesRequest, file *a
 		change.DespiteFreeze = tr.FreezeID()
 	}
 	tr.Changes = slices.DeleteFunc(tr.Changes, func(c *api.SettingsChange) bool {
-		return slices.Contains(behind, c) || tr.passesFreeze(c) && tr.isReplaceable(c)
+		return slices.Contains(behind, c)
 	})
 	if tr.enqueue(by, change); tr.Stable() == nil || tr.alters(change) {
 		revision = change.Revision
@@ -108,10 +117,6 @@ func (tr Editor) SetVariables(by string, order *api.SetVariablesRequest, file *a
 	}
 	tr.Spec = file
 	return revision, nil
-}
-
-func (tr *Track) isReplaceable(c *api.SettingsChange) bool {
-	return c.State != api.SettingsChange_STATE_SHIPPED && !tr.carrying(c)
 }
 
 // filesLeftBehind returns the files that wait for a build or a thaw, and the newest if it has been rejected.
