@@ -29,10 +29,11 @@ func exploreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			ofDays := []explore.Feature{explore.Pins, explore.Tryouts, explore.Teams, explore.Hotfixes}
 			if days && slices.ContainsFunc(with, func(name string) bool {
-				return name != string(explore.Pins) && name != string(explore.Tryouts) && name != string(explore.Hotfixes)
+				return !slices.Contains(ofDays, explore.Feature(name))
 			}) {
-				return fmt.Errorf("days draw their own features: only %s, %s and %s can be added", explore.Pins, explore.Tryouts, explore.Hotfixes)
+				return fmt.Errorf("days draw their own features: only %v can be added", ofDays)
 			}
 			draw := func(seed uint64) day.Day { return explore.DrawDay(seed, mix) }
 			if days && cmd.Flags().Changed("seed") {

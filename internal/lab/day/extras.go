@@ -18,6 +18,11 @@ func (d Day) WithHotfixes() Day { return d.with(0xf1c5, Hotfix, EndHotfix) }
 // WithTryouts returns the day with orders to try unmerged code between its steps.
 func (d Day) WithTryouts() Day { return d.with(0x7e57, Try, Try, Try, EndTryouts) }
 
+// WithTeams returns the day with orders to set a variable, and to freeze and thaw the fleet, between its steps.
+func (d Day) WithTeams() Day {
+	return d.with(0x7ea5, Set, Set, Set, Set, FreezeFleet, ThawFleet, ThawFleet)
+}
+
 func (d Day) with(stream uint64, acts ...Act) Day {
 	random := rand.New(rand.NewPCG(d.Seed, stream))
 	var steps []Step

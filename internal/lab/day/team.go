@@ -224,6 +224,19 @@ func (t *Team) request(step Step, sight Sight) told.Request {
 	case Thaw, ThawAnyway:
 		anyway := step.Act == ThawAnyway
 		return told.Thaw{ServiceOrder: &api.ServiceOrder{Service: service, All: anyway, ShipAgain: anyway, ReplaceHotfix: anyway}}
+	case Set:
+		value := t.unique("value")
+		t.shared = proto.CloneOf(t.shared)
+		t.shared.Run.Env["FLAG"] = value
+		return &api.SetVariablesRequest{Service: service, Set: map[string]string{"FLAG": value}, DespiteFreeze: step.Choice > 0}
+	case FreezeFleet:
+		return &api.FreezeFleetRequest{Reason: reason, ForMs: int64(step.Choice%2) * time.Minute.Milliseconds()}
+	case ThawFleet:
+		thaw := &api.ThawFleetRequest{All: true}
+		for _, freeze := range sight.FleetFreezes {
+			thaw.Freezes = append(thaw.Freezes, freeze.Id)
+		}
+		return thaw
 	case Hotfix:
 		return &api.HotfixRequest{Service: service, Ref: t.unique("fix"), ReplaceLive: step.Choice%2 == 1}
 	case EndHotfix:

@@ -76,7 +76,7 @@ func (dayObserver) ProgramChanging(world.ProgramEvent)              {}
 
 // view is what the API would show, if every entry of the log were durable.
 func (d *dayRun) view() told.View {
-	view := told.View{Secrets: d.Log.Truth.Secrets()}
+	view := told.View{FleetFreezes: d.Log.Truth.FleetFreezes(), Secrets: d.Log.Truth.Secrets()}
 	if len(d.Log.Truth.Services()) == 0 {
 		return view
 	}

@@ -139,6 +139,12 @@ func (d *dayRun) command(o told.Order) *api.Command {
 		cmd.Kind = &api.Command_Freeze{Freeze: r.ServiceOrder}
 	case told.Thaw:
 		cmd.Kind = &api.Command_Thaw{Thaw: r.ServiceOrder}
+	case *api.SetVariablesRequest:
+		cmd.Kind = &api.Command_SetVariables{SetVariables: r}
+	case *api.FreezeFleetRequest:
+		cmd.Service, cmd.Kind = "", &api.Command_FreezeFleet{FreezeFleet: r}
+	case *api.ThawFleetRequest:
+		cmd.Service, cmd.Kind = "", &api.Command_ThawFleet{ThawFleet: r}
 	case *api.HotfixRequest:
 		cmd.Kind = &api.Command_Hotfix{Hotfix: r}
 	case *api.TryRequest:

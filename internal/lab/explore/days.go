@@ -64,6 +64,9 @@ func DrawDay(seed uint64, mix Mix) day.Day {
 	if mix[Tryouts] {
 		plan = plan.WithTryouts()
 	}
+	if mix[Teams] {
+		plan = plan.WithTeams()
+	}
 	if mix[Hotfixes] {
 		plan = plan.WithHotfixes()
 	}
@@ -276,6 +279,9 @@ func (d *dayRun) evening() {
 	}
 	if d.play(day.Dusk...); len(d.service().Pins) > 0 {
 		d.play(day.Step{Act: day.UnpinAll})
+	}
+	if len(d.Log.Truth.FleetFreezes()) > 0 {
+		d.play(day.Step{Act: day.ThawFleet})
 	}
 	if d.hotfixes != nil { // One may be pending, and another on the hosts.
 		d.play(day.Step{Act: day.EndHotfix, Choice: 1}, day.Step{Pause: 5 * time.Second, Act: day.EndHotfix})

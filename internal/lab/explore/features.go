@@ -38,12 +38,14 @@ const (
 	Pins Feature = "pins"
 	// Tryouts has operators try unmerged code on a few hosts. A run has it only if it is asked for.
 	Tryouts Feature = "tryouts"
+	// Teams has operators set variables, and freeze the whole fleet. Only a day has it, and only if it is asked for.
+	Teams Feature = "teams"
 	// Hotfixes has operators ship refs ahead of the branch. A run has it only if it is asked for.
 	Hotfixes Feature = "hotfixes"
 )
 
 // Features lists them all. A seed draws each by itself, so any range of seeds mixes them in every way.
-var Features = []Feature{Canaries, Reverts, Stages, StopFirst, Turns, Outages, Settings, UntidyGit, GoingBack, SlowServers, LostHosts, SlowBuilds, Order, Pins, Hotfixes}
+var Features = []Feature{Canaries, Reverts, Stages, StopFirst, Turns, Outages, Settings, UntidyGit, GoingBack, SlowServers, LostHosts, SlowBuilds, Order, Pins, Teams, Hotfixes}
 
 // A Mix overrides a seed's draw of some features. The zero Mix overrides none.
 type Mix map[Feature]bool
@@ -77,7 +79,7 @@ func (w *run) drawFeatures(seed uint64, mix Mix) {
 		switch f {
 		case GoingBack:
 			w.has[f] = seed%2 == 1
-		case SlowServers, LostHosts, Order, SlowBuilds, Pins, Tryouts, Hotfixes:
+		case SlowServers, LostHosts, Order, SlowBuilds, Pins, Tryouts, Teams, Hotfixes:
 		default:
 			w.has[f] = w.chance(0.5)
 		}

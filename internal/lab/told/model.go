@@ -42,7 +42,8 @@ type Moment int
 
 // A View is what the API shows of the service at one moment. The model does not keep it.
 type View struct {
-	Service *api.GetServiceResponse
+	FleetFreezes []*api.FleetFreeze
+	Service      *api.GetServiceResponse
 	// Rollouts and Secrets are oldest first.
 	Rollouts []*api.Rollout
 	Secrets  []*api.Secret
@@ -105,6 +106,7 @@ type Model struct {
 	pins      pins
 	tryouts   tryouts
 	hotfixes  hotfixes
+	teams     teams
 	secrets   map[string]*secret // by name
 	barred    map[string]string  // by build: the rollout for which it was barred
 	approved  map[string]bool    // by build
@@ -125,6 +127,7 @@ func New(repository Repository) *Model {
 		repository: repository, fates: map[string]fate{}, files: files{removed: map[setting]string{}, succeeded: map[setting]bool{}},
 		secrets: map[string]*secret{}, barred: map[string]string{}, approved: map[string]bool{},
 		held: map[string]Moment{}, freed: map[string]bool{}, succeeded: map[string]bool{}, pins: pins{ordered: map[string]bool{}},
+		teams:    teams{fleetFreezes: map[string]Moment{}},
 		hotfixes: hotfixes{ordered: map[string]bool{}, protected: map[string]bool{}},
 	}
 }
@@ -201,11 +204,13 @@ func (m *Model) follow(e event) {
 		m.fates[r.Id] = fateOf(r)
 	}
 	m.followRestore(&e)
+	m.followVariables(e)
 	m.followFiles(e)
 	m.followSecrets(e)
 	m.followBars(e)
 	m.followHotfixes(e)
 	m.followFreeze(e)
+	m.followFleetFreezes(e)
 	m.followApprovals(e)
 	m.followCommits(e)
 	m.checkTarget(e)

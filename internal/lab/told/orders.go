@@ -24,7 +24,7 @@ type receipt struct {
 func sameOrder(a, b Request, alsoIn ...protoreflect.Name) bool {
 	content := func(request Request) proto.Message {
 		m := proto.Clone(request).ProtoReflect()
-		for _, name := range append(alsoIn, "key", "begun_fleet_ms", "keep_others_changes") {
+		for _, name := range append(alsoIn, "key", "freezes", "begun_fleet_ms", "keep_others_changes") {
 			if field := m.Descriptor().Fields().ByName(name); field != nil {
 				m.Clear(field)
 			}
@@ -110,7 +110,8 @@ func (m *Model) checkFreezeAndBar(e event) {
 func (m *Model) followFreeze(e event) {
 	ship, _ := e.Request.(*api.StartRolloutRequest)
 	for _, r := range e.accepted {
-		if m.frozenAt != 0 && r.StageIndex == 0 && !ship.GetDespiteFreeze() && !m.shipsHotfix(r) && !m.bringsOnlySecrets(r) {
+		frozen := m.frozenAt != 0 || len(m.teams.fleetFreezes) > 0
+		if frozen && r.StageIndex == 0 && !m.bringsOnlyUrgentVariables(r) && !ship.GetDespiteFreeze() && !m.shipsHotfix(r) && !m.bringsOnlySecrets(r) {
 			m.violate("freeze-ignored", "rollout %s has set out while the service is frozen", r.Id)
 		}
 	}

@@ -19,6 +19,7 @@ func (m *Model) Restored(to Moment, after View) {
 	}
 	m.receipts = slices.DeleteFunc(m.receipts, func(r receipt) bool { return r.at > to })
 	maps.DeleteFunc(m.held, func(_ string, at Moment) bool { return at > to })
+	maps.DeleteFunc(m.teams.fleetFreezes, func(_ string, at Moment) bool { return at > to })
 	if m.frozenAt > to {
 		m.frozenAt = 0
 	}
