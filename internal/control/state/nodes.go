@@ -76,7 +76,8 @@ func (s nodeEffects) Recount(hosts *roaring.Bitmap) {
 func (s nodeEffects) Relabelled(number uint32) {
 	host := roaring.BitmapOf(number)
 	s.changeEach(func(svc *Service) bool {
-		return svc.Running() != nil && !svc.Countable().Contains(number) && svc.editTrack().Uncount(host)
+		inTryouts := len(svc.Tryouts) > 0 && !svc.Members().Contains(number) && svc.editTrack().UncountInTryouts(host)
+		return svc.Running() != nil && !svc.Countable().Contains(number) && svc.editTrack().Uncount(host) || inTryouts
 	})
 	s.Recount(host)
 }

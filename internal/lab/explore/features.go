@@ -45,7 +45,7 @@ const (
 )
 
 // Features lists them all. A seed draws each by itself, so any range of seeds mixes them in every way.
-var Features = []Feature{Canaries, Reverts, Stages, StopFirst, Turns, Outages, Settings, UntidyGit, GoingBack, SlowServers, LostHosts, SlowBuilds, Order, Pins, Teams, Hotfixes}
+var Features = []Feature{Canaries, Reverts, Stages, StopFirst, Turns, Outages, Settings, UntidyGit, GoingBack, SlowServers, LostHosts, SlowBuilds, Order, Pins, Tryouts, Teams, Hotfixes}
 
 // A Mix overrides a seed's draw of some features. The zero Mix overrides none.
 type Mix map[Feature]bool

@@ -58,6 +58,9 @@ func (c *checker) checkTryouts(cmd *api.Command) {
 			h.orderedOut, taken = true, taken+1
 		}
 		for id, tried := range w.tryouts {
+			if slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool { return r.Release.Build == tried.id && r.ChosenBecause == "" }) {
+				continue // An operator has uploaded the same bytes, and shipped them by hand.
+			}
 			t := svc.Tryout(id).GetTryout()
 			mayRun := t.GetState() == api.Tryout_STATE_RUNNING && slices.Contains(t.Hosts, h.Name) && h.stage() == 0
 			if a.Release.GetBuild() == tried.id && !mayRun || a.Fallback.GetBuild() == tried.id || svc.Barred(tried.id) != nil {
