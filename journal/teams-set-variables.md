@@ -22,6 +22,8 @@ of what hosts are to have anyway, and repeats its edit in the files that stay be
 
 A change that may pass a freeze is marked with that freeze's id. A later freeze has another id, and so stops it, as it stops a `ship`.
 At first no later file could replace such a change. One of 80 days of `explore --days --with teams` then shipped a flag that a file had just taken back. Now only a file that keeps the change lets it go first.
+One of the next 200 days had a change built on a file that `ship --despite-freeze` was carrying. The ship ran out of time, and the file passed the freeze with the flag.
+The order is now refused until such a rollout has ended, for which it would have had to wait anyway.
 
 With stages, new settings travel with the first stage's build. If a freeze is keeping that build from a later stage, the order is refused. Giving each stage the change on its own
 build, as secrets are given, would be better, and is not built.

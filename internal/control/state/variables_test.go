@@ -208,3 +208,17 @@ func TestVariablesAndFilesInAnyOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestAVariableTakesNoFileThroughAFreezeThatAShipHasFailedToTake(t *testing.T) {
+	l := New(t, 3, nil)
+	shipped(l, "v1")
+	l.Must(freezeOf("a sale"))
+	applyRun(l, true, withEnv("ADMIN", "1"))
+	id := l.Must(shipDespite(&api.StartRolloutRequest{Build: l.Publish("v2")})).Rollout
+	l.Must(open(id, 0))
+	rejected(l, setByTeam("FLAG", "on", "--despite-freeze"), "must not go out without it")
+	l.Must(fail(id, api.Cause_CAUSE_STALLED))
+	l.Must(setByTeam("FLAG", "on", "--despite-freeze"))
+	l.Must(succeed(settingsOpened(l), 3))
+	wantEnv(l, "FLAG:on")
+}

@@ -138,6 +138,10 @@ func (tr *Track) checkMaySet(order *api.SetVariablesRequest, base, next *api.Run
 		return c.State == api.SettingsChange_STATE_REJECTED && c.Run != nil && sameFile(c.Run, next) && !sameFile(next, base)
 	}))
 	frozen := tr.FrozenBecause != ""
+	// If its rollout fails, such a file waits for a build or a thaw again. Until then it is unknown which settings to change.
+	mayStayBehind := func(c *api.SettingsChange) bool {
+		return c.Run != nil && tr.carrying(c) && (c.Held || frozen && !tr.passesFreeze(c))
+	}
 	switch {
 	case frozen && !order.DespiteFreeze:
 		return rejection.Conflictf("%s is frozen (%s): if this cannot wait, add --despite-freeze", tr.Name(), tr.FrozenBecause)
@@ -146,8 +150,9 @@ func (tr *Track) checkMaySet(order *api.SetVariablesRequest, base, next *api.Run
 			"first run `fleetwave ship --service %[1]s --build %[3]s --despite-freeze`", tr.Name(), tr.stageThatFreezeKeepsBehind().Name, fleet.Short(tr.newestRelease().GetBuild()))
 	case rejected != nil && !order.Retry:
 		return rejection.Conflictf("these very settings were rejected with rollout %s: to try them again, add --retry", rejected.Rollout)
-	case slices.ContainsFunc(tr.Changes, func(c *api.SettingsChange) bool { return tr.carrying(c) && isHeld(c) }):
-		return rejection.Conflictf("rollout %[1]s is bringing settings that need its build: wait for it with `fleetwave watch %[1]s`, or roll it back", tr.Running().Id)
+	case slices.ContainsFunc(tr.Changes, mayStayBehind):
+		return rejection.Conflictf("rollout %[1]s is bringing settings that must not go out without it: wait for it with `fleetwave watch %[1]s`, or abort it",
+			tr.Running().Id)
 	case tr.Unshared != nil && tr.forbidsSharing() && sameFile(base, tr.Unshared.Run) && !sameFile(next, base):
 		return rejection.Conflictf("a change to run.replace of %s has yet to reach its hosts, and other settings must not overtake it: apply a file instead", tr.Name())
 	}
