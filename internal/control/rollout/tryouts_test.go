@@ -117,7 +117,7 @@ func TestATryoutAndTheTrainRollOutAtOnce(t *testing.T) {
 			}
 			tried := r.untilTried(id, want.state)
 			r.untilAllRun(want.stable)
-			if ending := r.Svc().Rollout(train).Ending; bad == "" && !slices.Equal(ending.Excluded, tried.Hosts) {
+			if ending := r.Svc().Rollout(train).Ending; bad == "" && !slices.Equal(slices.Sorted(slices.Values(ending.Excluded)), tried.Hosts) {
 				t.Errorf("the train has ended with %v, and the tryout had %v", ending, tried.Hosts)
 			}
 			isTried := func(release *api.Release) bool { return release.Build == tried.Build }

@@ -265,7 +265,7 @@ func (tr Editor) placeTryout(t *api.TryoutRecord, hosts *roaring.Bitmap) error {
 		return err
 	}
 	tr.Pins = append(tr.Pins, &api.Pin{Id: fleet.TryoutPrefix + t.Tryout.Id, Hosts: fleet.EncodeHosts(hosts), By: t.Tryout.By, Since: tr.registry.Now()})
-	t.Tryout.Hosts = tr.registry.HostNames(hosts)
+	t.Tryout.Hosts = slices.Sorted(slices.Values(tr.registry.HostNames(hosts)))
 	tr.holdWaitingPins()
 	return nil
 }
