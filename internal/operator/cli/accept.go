@@ -45,7 +45,7 @@ func (a *app) acceptCommand() *cobra.Command {
 		return nil
 	})
 	a.serviceFlag(c, &service, "the `service`. Default: every one whose branch waits at that tip")
-	c.Flags().StringVar(&reason, "reason", "", "why, for the audit record")
+	reasonFlag(c, &reason)
 	return c
 }
 

@@ -193,7 +193,7 @@ func (a *app) hostsMoved(ctx context.Context, current *api.GetServiceResponse, n
 	if runsNowhere || proto.Equal(current.Service.Hosts, next.Hosts) {
 		return move, nil
 	}
-	all, err := a.allHosts(ctx, &api.ListHostsRequest{}, 0)
+	all, err := a.allHosts(ctx, &api.ListHostsRequest{OnlyNodes: true}, 0)
 	for _, h := range all.GetHosts() {
 		runs, willRun := fleet.Selects(current.Service.Hosts, h.Node), fleet.Selects(next.Hosts, h.Node)
 		if runs {

@@ -17,7 +17,7 @@ import (
 
 func (a *app) endpointsCommand() *cobra.Command {
 	var labels []string
-	c := command("endpoints SERVICE [HOST]...", "List the hosts to which a load balancer should send clients",
+	c := command("endpoints SERVICE [SELECTOR]...", "List the hosts to which a load balancer should send clients",
 		a.connected(func(ctx context.Context, args []string) error {
 			for _, arg := range args[1:] {
 				if !strings.Contains(arg, "=") {

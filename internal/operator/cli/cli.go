@@ -122,11 +122,17 @@ func (a *app) commandFor(line []string) *cobra.Command {
 }
 
 func (a *app) root() *cobra.Command {
+	root := a.commands()
+	takeServicesFirst(root)
+	return root
+}
+
+func (a *app) commands() *cobra.Command {
 	cobra.EnableCommandSorting = false
 	root := &cobra.Command{
 		Use:           "fleetwave",
 		Short:         "Take a merged commit to a whole fleet",
-		Long:          "Fleetwave takes a merged commit to a whole fleet. To try it on this machine, run `fleetwave dev`.",
+		Long:          "Fleetwave takes a merged commit to a whole fleet. To try it on this machine, run `fleetwave dev`.\n\n" + commonForms,
 		Version:       version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
@@ -157,7 +163,7 @@ func (a *app) root() *cobra.Command {
 		a.upgradeCommand(), a.limitsCommand(), a.keysCommand(), a.controllersCommand(), a.backupCommand(), a.restoreCommand(), a.overruleCommand(),
 		a.keepCommand())
 	group(nodeGroup, a.roleCommands()...)
-	root.AddCommand(a.versionCommand())
+	root.AddCommand(a.versionCommand(), stopCommand())
 	return root
 }
 

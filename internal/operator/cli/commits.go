@@ -151,15 +151,6 @@ func (a *app) unreadBranch(ctx context.Context, found *api.GetCommitResponse, si
 
 func stageName(stage string) string { return strings.ReplaceAll(stage, "_", " ") }
 
-// printCommit prints where a commit is in each service that has it.
-func (a *app) printCommit(found *api.GetCommitResponse) {
-	a.printCommitIn(found, len(found.Others) > 0)
-	for _, other := range found.Others {
-		a.printf("")
-		a.printCommitIn(other, true)
-	}
-}
-
 func (a *app) printCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
 	commit := found.Commit
 	t := newTable()
@@ -253,7 +244,7 @@ func (a *app) commitOrder(use, short, done string, give func(context.Context, *a
 			return err
 		}
 		if order.Service == "" && len(found.Others) > 0 {
-			return usageError("several services have that commit: choose one with --service")
+			return usageError("several services have that commit: name one before it, or with --service")
 		}
 		order.Key, order.Service, order.Commit = key, found.Service, found.Commit.GetId()
 		answer, err := give(ctx, order)
@@ -281,7 +272,7 @@ func (a *app) holdCommand() *cobra.Command {
 		func(ctx context.Context, order *api.CommitOrder) (*api.Done, error) {
 			return a.client.HoldCommit(ctx, order)
 		})
-	c.Flags().StringVar(&order.Reason, "reason", "", "why, for its author and the audit record (required)")
+	c.Flags().StringVarP(&order.Reason, "reason", "m", "", "why, for its author and the audit record (required)")
 	return c
 }
 
@@ -291,7 +282,7 @@ func (a *app) freeCommand() *cobra.Command {
 		func(ctx context.Context, order *api.CommitOrder) (*api.Done, error) {
 			return a.client.FreeCommit(ctx, order)
 		})
-	c.Flags().StringVar(&order.Reason, "reason", "", "why, for the audit record")
+	c.Flags().StringVarP(&order.Reason, "reason", "m", "", "why, for the audit record")
 	return c
 }
 

@@ -25,7 +25,7 @@ func (a *app) drainHostsCommand() *cobra.Command {
 		c       *cobra.Command
 	)
 	request := &api.ChangeNodeRequest{Action: api.ChangeNodeRequest_ACTION_DRAIN}
-	c = a.order("drain [HOST]...", "Stop the programs of hosts in turn, by name or as in rack=r12, and stop counting them",
+	c = a.order("drain [SELECTOR]...", "Stop the programs of hosts in turn, by name or as in rack=r12, and stop counting them",
 		func(ctx context.Context, key string, args []string) (err error) {
 			if request.ForMs = lasts.Milliseconds(); c.Flags().Changed("for") && request.ForMs <= 0 {
 				return usageError("--for must be positive, such as 2h")
@@ -56,7 +56,7 @@ func (a *app) drainHostsCommand() *cobra.Command {
 }
 
 func (a *app) undrainCommand() *cobra.Command {
-	return a.countOrder("undrain [HOST]...", "End a drain, so that the hosts start their programs again",
+	return a.countOrder("undrain [SELECTOR]...", "End a drain, so that the hosts start their programs again",
 		&api.ChangeNodeRequest{Action: api.ChangeNodeRequest_ACTION_UNDRAIN},
 		func(hosts string, _ *api.Node) string { return "Ended the drain of " + hosts + "." })
 }

@@ -18,7 +18,7 @@ import (
 
 func (a *app) excludeCommand() *cobra.Command {
 	request := &api.ChangeNodeRequest{Action: api.ChangeNodeRequest_ACTION_EXCLUDE}
-	c := a.countOrder("exclude [HOST]...", "Stop counting hosts towards the success of rollouts, until they are back", request,
+	c := a.countOrder("exclude [SELECTOR]...", "Stop counting hosts towards the success of rollouts, until they are back", request,
 		func(hosts string, node *api.Node) string {
 			ends := "once it has been away and is back"
 			if request.UntilIncluded || request.Hosts == nil && node.ExclusionEnds == api.Node_EXCLUSION_ENDS_UNSPECIFIED {
@@ -33,7 +33,7 @@ func (a *app) excludeCommand() *cobra.Command {
 
 func (a *app) includeCommand() *cobra.Command {
 	request := &api.ChangeNodeRequest{Action: api.ChangeNodeRequest_ACTION_INCLUDE}
-	return a.countOrder("include [HOST]...", "Count excluded hosts again", request, func(hosts string, _ *api.Node) string {
+	return a.countOrder("include [SELECTOR]...", "Count excluded hosts again", request, func(hosts string, _ *api.Node) string {
 		if request.Hosts != nil {
 			return "Included the hosts with " + fleet.DescribeSelector(request.Hosts) + " that were excluded."
 		}

@@ -175,7 +175,9 @@ func (a *app) printEnding(r *api.Rollout, view *progress) error {
 		if moved != "" {
 			a.printf("%s", moved)
 		}
-		a.printf("%s", describeEnding(r))
+		var figures trafficTable
+		defer a.printTraffic(&figures)
+		a.printf("%s", describeEnding(figures.takeEnding(r)))
 		missing := r.Ending.Missing
 		for _, host := range missing[:min(len(missing), maxMissingShown)] {
 			a.printf("  not waited for: %s (%s)", host.Name, host.Reason)

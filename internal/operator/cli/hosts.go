@@ -27,13 +27,18 @@ func (a *app) hostsCommand() *cobra.Command {
 		labels  []string
 		limit   int
 	)
-	c := command("hosts", "List hosts, and change which of them rollouts wait for",
-		a.connected(func(ctx context.Context, _ []string) (err error) {
-			if request.Selector, err = parseSelector(labels); err != nil {
+	c := command("hosts [SERVICE] [SELECTOR]...", "List hosts, and change which of them rollouts wait for",
+		a.connected(func(ctx context.Context, args []string) (err error) {
+			if len(args) > 0 && !strings.Contains(args[0], "=") && request.Service == "" {
+				request.Service, args = args[0], args[1:]
+			}
+			if request.Selector, err = optionalSelector(args, labels); err != nil {
 				return err
 			}
 			list, err := a.allHosts(ctx, &request, limit)
-			if err != nil {
+			if connect.CodeOf(err) == connect.CodeNotFound && !a.running.Flags().Changed("service") {
+				return usageError("%q is neither a command of `fleetwave hosts` nor a service: see `fleetwave hosts --help`", request.Service)
+			} else if err != nil {
 				return err
 			}
 			selected := list

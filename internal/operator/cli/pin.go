@@ -17,7 +17,7 @@ const repeatedPinOrder = "This order was carried out before, so nothing is chang
 func (a *app) pinCommand() *cobra.Command {
 	var labels []string
 	order := &api.PinRequest{}
-	c := a.order("pin SERVICE [HOST]...", "Keep some hosts on their release, while rollouts go on without them",
+	c := a.order("pin SERVICE [SELECTOR]...", "Keep some hosts on their release, while rollouts go on without them",
 		func(ctx context.Context, key string, args []string) (err error) {
 			order.Key, order.Service = key, args[0]
 			if order.Hosts, err = selectHosts(args[1:], labels); err != nil {
@@ -47,7 +47,7 @@ func (a *app) pinCommand() *cobra.Command {
 func (a *app) unpinCommand() *cobra.Command {
 	var labels []string
 	order := &api.UnpinRequest{}
-	c := a.order("unpin SERVICE [HOST]...", "Let pinned hosts go to the stable release, and follow rollouts again",
+	c := a.order("unpin SERVICE [SELECTOR]...", "Let pinned hosts go to the stable release, and follow rollouts again",
 		func(ctx context.Context, key string, args []string) (err error) {
 			if order.Key, order.Service = key, args[0]; len(args)+len(labels) > 1 {
 				if order.Hosts, err = selectHosts(args[1:], labels); err != nil {

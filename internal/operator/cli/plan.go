@@ -2,12 +2,16 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -73,45 +77,78 @@ type plan struct {
 }
 
 func (a *app) planCommand() *cobra.Command {
-	return command("plan FILE [PATH]", "Show what a service file, and the program at PATH, would do",
+	var only string
+	c := command("plan FILE [PATH]", "Show what a service file, and the program at PATH, would do",
 		func(ctx context.Context, args []string) error {
 			services, err := servicefile.ReadAll(args[0])
 			if err != nil {
 				return err
+			}
+			services = slices.DeleteFunc(services, func(s *api.Service) bool { return only != "" && s.Name != only })
+			if len(services) == 0 && only != "" {
+				return usageError("%s has no service called %s", args[0], only)
 			} else if len(args) > 1 && len(services) > 1 {
-				return usageError("%s has several services, and a program belongs to one: leave out %s", args[0], args[1])
+				return usageError("%s has several services, and a program belongs to one: name it with --service, or leave out %s", args[0], args[1])
 			}
 			if err := a.connect(); err != nil {
 				return err
 			}
-			for i, service := range services {
-				p, err := a.plan(ctx, service)
+			plans, err := a.planAll(ctx, services)
+			if err != nil {
+				return err
+			}
+			if len(args) > 1 {
+				source, err := cut(args[1])
 				if err != nil {
 					return err
 				}
-				if len(args) > 1 {
-					source, err := cut(args[1])
-					if err != nil {
-						return err
-					}
-					p.BuildBytes = source.Manifest.Size()
-				}
-				if i > 0 && !a.json {
-					a.printf("")
-				}
-				if err := a.show(p, func() { a.printPlan(p) }); err != nil {
+				plans[0].BuildBytes = source.Manifest.Size()
+			}
+			if !a.json {
+				a.printPlans(args[0], plans)
+				return nil
+			}
+			for _, p := range plans {
+				if err := a.printJSON(p); err != nil {
 					return err
 				}
 			}
 			return nil
 		})
+	a.serviceFlag(c, &only, "only this `service` of the file")
+	return c
 }
 
-func (a *app) plan(ctx context.Context, service *api.Service) (*plan, error) {
-	hosts, err := a.allHosts(ctx, &api.ListHostsRequest{Selector: service.Hosts}, 0)
-	if err != nil {
-		return nil, err
+// planAll plans several services at a time, and lists the hosts only once for those that have the same.
+func (a *app) planAll(ctx context.Context, services []*api.Service) ([]*plan, error) {
+	const atOnce = 32
+	var done atomic.Int64
+	defer a.showProgress(func() string { return fmt.Sprintf("Planned %d of %s.", done.Load(), count(len(services), "service")) })()
+	planning, ctx := errgroup.WithContext(ctx)
+	planning.SetLimit(atOnce)
+	plans, listings := make([]*plan, len(services)), map[string]func() (*api.ListHostsResponse, error){}
+	for i, service := range services {
+		selector, _ := proto.MarshalOptions{Deterministic: true}.Marshal(service.Hosts) // It has been parsed.
+		list := listings[string(selector)]
+		if list == nil {
+			list = sync.OnceValues(func() (*api.ListHostsResponse, error) {
+				return a.allHosts(ctx, &api.ListHostsRequest{Selector: service.Hosts, OnlyNodes: true}, 0)
+			})
+			listings[string(selector)] = list
+		}
+		planning.Go(func() error {
+			hosts, err := list()
+			if err == nil {
+				plans[i], err = a.plan(ctx, service, hosts)
+			}
+			done.Add(1)
+			return err
+		})
 	}
+	return plans, planning.Wait()
+}
+
+func (a *app) plan(ctx context.Context, service *api.Service, hosts *api.ListHostsResponse) (*plan, error) {
 	current, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: service.Name})
 	var past *api.ListRolloutsResponse
 	if err == nil {

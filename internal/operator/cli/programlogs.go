@@ -102,7 +102,7 @@ func (l *programLogs) readSearch() (err error) {
 }
 
 func (l *programLogs) run(ctx context.Context, args []string) (err error) {
-	l.hosts.Service = args[0]
+	l.hosts.Service, l.hosts.OnlyNodes = args[0], true
 	if err := l.readSearch(); err != nil {
 		return err
 	}

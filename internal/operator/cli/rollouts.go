@@ -26,7 +26,7 @@ func (a *app) historyCommand() *cobra.Command {
 				return err
 			}
 			return a.show(list, func() {
-				a.printf("%s", historyTable(list.Rollouts))
+				a.printf("%s", historyTable(list.Rollouts, len(args) > 0))
 				if limit > 0 && len(list.Rollouts) >= int(limit) {
 					a.notef("These are the newest %d. Give --limit for any older ones.", limit)
 				}
@@ -50,19 +50,27 @@ func (a *app) printWaysBack(service *api.GetServiceResponse) {
 	}
 }
 
-// historyTable has one line for each rollout. The command show has the rest.
-func historyTable(rollouts []*api.Rollout) string {
-	t := newTable("ROLLOUT", "SERVICE", "BUILD", "COMMIT", "ACCEPTED", "BY", "TOOK", "SETTINGS", "OUTCOME")
+// historyTable has the same columns on every screen, and folds an outcome that does not fit. A list of several services has their names in
+// place of the times and the settings.
+func historyTable(rollouts []*api.Rollout, ofOneService bool) string {
+	t := newTable("ROLLOUT", "SERVICE", "BUILD", "COMMIT", "ACCEPTED", "BY", "OUTCOME")
+	if ofOneService {
+		t = newTable("ROLLOUT", "BUILD", "COMMIT", "ACCEPTED", "BY", "TOOK", "SETTINGS", "OUTCOME")
+	}
 	for _, r := range rollouts {
 		took := "-"
 		if r.Ending != nil {
 			took = between(r.Accepted, r.Ending.Ended)
 		}
-		built := cmp.Or(r.Release.GetBuiltFrom(), r.Release.GetCommit())
-		t.add(r.Id, r.Service, short(r.Release.GetBuild()), short(built), briefly(r.Accepted), r.OrderedBy, took,
-			describeRevision(r.Release), outcome(r))
+		build, built := short(r.Release.GetBuild()), short(cmp.Or(r.Release.GetBuiltFrom(), r.Release.GetCommit()))
+		said := withoutFigures(outcome(r)) + fleet.Suffix("; ordered because: ", r.Reason)
+		if ofOneService {
+			t.add(r.Id, build, built, briefly(r.Accepted), r.OrderedBy, took, describeRevision(r.Release), said)
+		} else {
+			t.add(r.Id, r.Service, build, built, briefly(r.Accepted), r.OrderedBy, said)
+		}
 	}
-	return t.oneLineEach("`fleetwave show ROLLOUT`", "TOOK", "SETTINGS", "BY", "COMMIT")
+	return t.String()
 }
 
 // changesNothing reports whether a rollout is of the very release that its stage had, so that it only checks the hosts' health.
@@ -109,6 +117,8 @@ func (a *app) showCommand() *cobra.Command {
 }
 
 func (a *app) printRollout(r *api.Rollout) {
+	var figures trafficTable
+	defer a.printTraffic(&figures)
 	t := newTable()
 	t.addf("Rollout", "%s of %s, to %s%s", r.Id, r.Service, count(r.HostCount, "host"), inStage(r))
 	if r.TryoutOf != "" {
@@ -152,7 +162,7 @@ func (a *app) printRollout(r *api.Rollout) {
 			at(w.Reached, "wave %d healthy, and baking", i+1)
 		}
 		for _, finding := range w.Findings {
-			t.add("", "  "+finding)
+			t.add("", "  "+figures.takeFinding(i, finding))
 		}
 	}
 	at(r.Ending.GetEnded(), "ended")
@@ -162,7 +172,7 @@ func (a *app) printRollout(r *api.Rollout) {
 		a.printf("It is running: %s.", phase(r))
 		return
 	}
-	for line := range strings.SplitSeq(describeEnding(r), "\n") {
+	for line := range strings.SplitSeq(describeEnding(figures.takeEnding(r)), "\n") {
 		a.printf("%s", strings.Join(wrap(line, screenColumns()), "\n"))
 	}
 	for _, host := range r.Ending.Missing {

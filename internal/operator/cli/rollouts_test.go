@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -19,17 +21,20 @@ func TestTheHostsThatAWaveWasGivenBeyondItsShareAreShown(t *testing.T) {
 	}
 }
 
-func TestHistoryHasOneLineForEachRollout(t *testing.T) {
-	t.Setenv("COLUMNS", "100")
+func TestHistoryKeepsItsColumnsAndTheWholeOutcome(t *testing.T) {
 	hash := strings.Repeat("a", 40)
 	r := &api.Rollout{
 		Id: hash[:12], Service: "search-frontend", OrderedBy: "ann@example.com", Release: &api.Release{Build: hash, Commit: hash, SettingsRevision: 3},
-		Ending: &api.Ending{Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Reason: strings.Repeat("the build failed ", 20)},
+		Ending: &api.Ending{Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Reason: strings.Repeat("the build failed ", 20)}, Reason: "it leaks",
 	}
-	lines := strings.Split(historyTable([]*api.Rollout{r, r}), "\n")
-	for _, line := range lines[1:3] {
-		if width(line) > 100 || !strings.HasPrefix(line, r.Id) || !strings.Contains(line, "rolled back: the build failed") {
-			t.Fatalf("the history is:\n%s", strings.Join(lines, "\n"))
+	for _, columns := range []int{100, 300} {
+		t.Setenv("COLUMNS", strconv.Itoa(columns))
+		history := historyTable([]*api.Rollout{r, r}, true)
+		words := strings.Join(strings.Fields(history), " ")
+		tooWide := slices.ContainsFunc(strings.Split(history, "\n"), func(line string) bool { return width(line) > columns })
+		if tooWide || !strings.HasPrefix(words, "ROLLOUT BUILD COMMIT ACCEPTED BY TOOK SETTINGS OUTCOME "+r.Id) ||
+			strings.Count(words, "rolled back: "+r.Ending.Reason) != 2 || strings.Count(words, "it leaks") != 2 {
+			t.Errorf("the history is:\n%s", history)
 		}
 	}
 }

@@ -19,7 +19,7 @@ import (
 const barWidth = 20
 
 func (a *app) statusCommand() *cobra.Command {
-	var withRacks bool
+	var withRacks, all bool
 	c := command("status [SERVICE]", "Show what is wrong now, what each service runs, and what it waits for",
 		a.connected(func(ctx context.Context, args []string) error {
 			surveyed := make(chan *diagnosis.Survey, 1)
@@ -28,7 +28,7 @@ func (a *app) statusCommand() *cobra.Command {
 			}
 			status, err := a.client.GetStatus(ctx, &api.StatusRequest{Service: optional(args), WithRacks: withRacks})
 			if connect.CodeOf(err) == connect.CodeUnavailable && !a.json {
-				a.printProblems(diagnosis.Diagnose(<-surveyed, nil))
+				a.printProblems(diagnosis.Diagnose(<-surveyed, nil), all)
 			}
 			if err != nil {
 				return err
@@ -42,23 +42,29 @@ func (a *app) statusCommand() *cobra.Command {
 			}
 			return a.show(status, func() {
 				problems := diagnosis.Diagnose(<-surveyed, status.Services)
-				a.printProblems(problems)
+				a.printProblems(problems, all || len(args) > 0)
 				switch {
 				case len(status.Services) == 0:
 					a.printf("There are no services yet. `fleetwave init NAME` writes the file for one.")
 				case len(args) == 0:
-					a.printf("%s", serviceTable(status.Services, problems, status.FleetMs))
+					a.printServices(status.Services, problems, status.FleetMs, all)
 				default:
 					a.printService(status.Services[0], problems, status.FleetMs)
 				}
 			})
 		}))
 	c.Flags().BoolVar(&withRacks, "racks", false, "show each rack of the service")
+	c.Flags().BoolVar(&all, "all", false, "list every service and every problem, however many there are")
 	return a.onService(c)
 }
 
 // printProblems prints what is wrong now, if anything is, and then an empty line.
-func (a *app) printProblems(problems []diagnosis.Problem) {
+func (a *app) printProblems(problems []diagnosis.Problem, all bool) {
+	if brief, leftOut := briefProblems(problems); !all {
+		if problems = brief; leftOut > 0 {
+			defer a.printf("`fleetwave status --all` has %d more, of which none is more urgent.\n", leftOut)
+		}
+	}
 	for _, p := range problems {
 		t := newTable()
 		t.add(levelOf(p), p.Title)
@@ -172,7 +178,7 @@ func (a *app) printService(s *api.ServiceStatus, problems []diagnosis.Problem, n
 		t.add("", "A build that leaves commits out is not of the branch. Get its source with `git fetch origin '+refs/fleetwave/*:refs/fleetwave/*'`.")
 	}
 	if r := s.Rollout; r.GetEnding() != nil {
-		t.addf("Last rollout", "%s, which ended at %s: %s", r.Id, when(r.Ending.Ended), outcome(r))
+		t.addf("Last rollout", "%s, which ended at %s: %s", r.Id, when(r.Ending.Ended), withoutFigures(outcome(r)))
 	} else if r != nil {
 		t.addf("Rollout", "%s. %s", r.Id, waveLine(r))
 	}
@@ -185,8 +191,10 @@ func (a *app) printService(s *api.ServiceStatus, problems []diagnosis.Problem, n
 	if s.Excluded != nil {
 		t.add("Excluded", diagnosis.Names(s.Excluded))
 	}
+	var figures trafficTable
+	defer a.printTraffic(&figures)
 	if s.Traffic != "" {
-		t.add("Traffic", s.Traffic)
+		t.add("Traffic", figures.take("so far", s.Traffic))
 	}
 	if s.QueuedCommits > 0 {
 		t.add("Queued", count(s.QueuedCommits, "commit"))

@@ -55,6 +55,15 @@ const orders = {
     hint: 'Ends the rollout. The build may be shipped again.',
     explain: r => [['This rolls build ', build(r.release.build), ' back without barring it, so it can be shipped again.', r.chosenBecause && freezes]],
   },
+  restart: {
+    label: 'Restart', method: 'Restart', request: ({service}) => ({service}),
+    explain: () => ['This replaces each program by a fresh one of the same release, in the service\'s waves, once no other rollout is running.',
+      'Canaries, and pinned or drained hosts, are left out.'],
+  },
+  abortRestart: {
+    label: 'Abort the restart', method: 'Steer', request: steer('ACTION_ABORT'),
+    explain: () => ['No further host restarts. Those that have done so keep their new programs.'],
+  },
   rollback: {
     label: 'Roll back', method: 'Rollback', dangerous: true, outcome: r => `to ${afterUndoing(r)}`,
     hint: 'Takes the release off every host, and bars a new build from running again.',

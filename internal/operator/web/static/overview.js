@@ -40,7 +40,8 @@ export function overview(services, problems, controllers) {
   const rolling = services.filter(s => s.rollout && !s.rollout.ending).length;
   return [
     attention(services, problems),
-    h('div.title', h('h1', 'All services'), h('span.about', `${count(services.length, 'service')}, ${number(rolling)} rolling out · `, reportLink())),
+    h('div.title', h('h1', 'All services'), h('span.about', `${count(services.length, 'service')}, ${number(rolling)} rolling out · `,
+      h('a', {href: link({events: '1h'})}, 'Events'), ' · ', reportLink())),
     h('section.card.services', table(['Service', 'State', 'Healthy hosts', 'Runs', 'Queued', 'Last rollout', 'Waiting for'],
       services.map(s => [
         h('a', {href: link({service: s.service})}, h('b', s.service)),

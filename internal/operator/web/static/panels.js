@@ -3,6 +3,7 @@
 import {call, readLog} from './api.js';
 import {canaryResults, stageBadge} from './commits.js';
 import {h, badge, bar, table} from './dom.js';
+import {eventsPanel} from './events.js';
 import {bytes, clock, count, duration, number, sentence, short} from './format.js';
 import {hostsFound} from './hosts.js';
 import {builtCommit, commitLink, commitLinks, link} from './place.js';
@@ -16,6 +17,7 @@ const maxHosts = 100, maxCommits = 500, maxRollouts = 50, maxLogCharacters = 200
 export function panelAt(place, services) {
   if (place.find) return {read: () => find(place.find, services()), follows: true};
   if (place.report) return {read: () => deliveryReport(place)};
+  if (place.events) return {read: () => eventsPanel(place, words => selectorsFor(words)[0]), follows: true};
   if (place.logs) return {read: () => hostsWithLogs(place), follows: true};
   if (place.host) return {read: () => programLog(place), follows: true};
   if (place.commit) return {read: () => commitWithLog(place), follows: true};

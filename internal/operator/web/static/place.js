@@ -2,6 +2,7 @@
 //
 //   service, rollout   the page; with neither it is the overview, and with no rollout it is what is happening now
 //   find, logs, host, commit, from and to   a panel over the page: a search, the hosts' logs, one of them, a commit, or two releases
+//   events, until, on   the panel of events: the length of its period, the end of that, and the hosts that it is about
 
 import {h} from './dom.js';
 

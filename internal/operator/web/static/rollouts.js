@@ -1,10 +1,13 @@
 // What the fields of a rollout mean.
 
 export const succeeded = r => r.ending?.outcome === 'OUTCOME_SUCCEEDED';
+// A restart brings no release, so no rollback is about it.
+export const isRestart = r => Boolean(r?.release?.restartOf);
 
 export function rolloutState(r) {
   if (!r) return ['idle', 'No build'];
   if (r.withdrawal) return ['bad', 'Withdrawn'];
+  if (r.ending && isRestart(r)) return succeeded(r) ? ['good', 'Restarted'] : ['bad', 'Restart stopped'];
   if (r.ending) return succeeded(r) ? ['good', 'Succeeded'] : ['bad', 'Rolled back'];
   if (r.pausedBy) return ['warn', 'Paused'];
   return ['busy', r.waves.length ? `Wave ${r.waves.length} of ${r.policy.wavesPercent.length}` : 'Fetching'];
@@ -18,13 +21,13 @@ export const causes = {
 
 // A rollback keeps the newest secrets, so it passes over a success that changed nothing else.
 const withoutVersions = run => JSON.stringify(run, (_, value) => value?.name && value.version ? value.name : value);
-export const onlyRotates = ({release, previous}) => release.build === previous?.build && release.id !== previous.id &&
+export const onlyRotates = ({release, previous}) => release.build === previous?.build && release.id !== previous.id && !release.restartOf &&
   Boolean(release.run) && withoutVersions(release.run) === withoutVersions(previous.run);
 
 // undoable is the rollout that a rollback would undo, if any: the running one, or else the success that is in force.
 // A running rollout that only repeats that success is undone with it.
 const repeats = r => r.release.id && r.release.id === r.previous?.id;
-export const undoable = (status, history) => [status.rollout, ...history].find(r => r && !r.withdrawal &&
+export const undoable = (status, history) => [status.rollout, ...history].find(r => r && !r.withdrawal && !isRestart(r) &&
   (r.ending ? succeeded(r) && !onlyRotates(r) && r.release.build === status.stableBuild : r === status.rollout && !repeats(r)));
 
 // toUndo returns a rollout with the release that undoing it leads back to as its previous one. It is null if the history
@@ -38,7 +41,7 @@ export function toUndo(rollout, history) {
 // reachOfRollback adds to a rollout what else its rollback touches: the later builds that are barred with it, the stages and hosts
 // that go back, and the policy under which they do.
 export function reachOfRollback(r, status, {history, policy}) {
-  const standing = [status.rollout, ...history].filter(other => other && !other.withdrawal && (!other.ending || succeeded(other)));
+  const standing = [status.rollout, ...history].filter(other => other && !other.withdrawal && !isRestart(other) && (!other.ending || succeeded(other)));
   const buildsOf = isOne => standing.map(other => other.release).filter(isOne).map(release => release.build);
   const earlier = buildsOf(release => +release.sequence <= +r.release.sequence);
   const laterBuilds = [...new Set(buildsOf(release => +release.sequence > +r.release.sequence))].filter(build => !earlier.includes(build));

@@ -9,25 +9,28 @@ import {orderButton} from './orders.js';
 import {builtCommit, commitLink, link, over} from './place.js';
 import {affecting, holdsUp, problemList, serviceState} from './problems.js';
 import {reportLink} from './report.js';
-import {causes, changesNothing, inEarlyBake, lastUndone, onlyRotates, reachOfRollback, rolloutState, succeeded, toUndo, undoable} from './rollouts.js';
+import {causes, changesNothing, inEarlyBake, isRestart, lastUndone, onlyRotates, reachOfRollback, rolloutState, succeeded, toUndo, undoable} from './rollouts.js';
+import {figuresTable, withoutFigures} from './traffic.js';
 
 export function servicePage({status, problems, rollout, detail, shipped, now}) {
   const live = rollout?.id === status.rollout?.id, {service} = status;
   // Once a rollout has been undone, the title is about what hosts went back to.
   const undone = live && rollout?.ending && (rollout.withdrawal || !succeeded(rollout));
-  const subject = undone ? undoable(status, detail.history) : rollout;
+  const subject = undone || live && isRestart(rollout) && rollout.ending ? undoable(status, detail.history) : rollout;
   const runs = status.health?.returning ? 'Returning to' : 'Runs';
   const top = h('div.title', h('h1', service), badge(live ? serviceState(status, problems) : rolloutState(rollout)),
     live ? buttons(status, detail) : h('a.buttons', {href: link({service})}, 'Back to what is happening now'),
     h('span.about', {id: 'about'}, subject ? about(subject, live && runs) : status.stableBuild && [`${runs} build `, h('code', short(status.stableBuild))],
-      rollout && [(subject || status.stableBuild) && ' · ', h('a', {href: over({logs: 'hosts'})}, 'Logs'), ' · ', reportLink()]));
+      rollout && [(subject || status.stableBuild) && ' · ', h('a', {href: over({logs: 'hosts'})}, 'Logs'),
+        ' · ', h('a', {href: over({events: '1h'})}, 'Events'), ' · ', reportLink()]));
   const notes = h('div.notes', live && liveNotes(status, problems, now), rollout && verdict(live ? lastUndone(rollout, detail.history) : rollout, rollout, live), missingDetail(detail));
   const story = rollout && timelineCard(rollout, detail.build, now), history = historyCard(detail.history, rollout);
   // A status names only a few of the missing hosts, whereas the history has them all.
   const missing = rollout && missingCard(detail.history.find(r => r.id === rollout.id && r.ending) ?? rollout);
   const commits = commitsCard(status, rollout, detail, now);
-  if (!live) return [top, notes, commits, h('div.columns', h('div', story, missing), h('div', history))];
-  return [top, notes, progressCard(status), stagesCard(status, detail, now), commits, h('div.columns',
+  const traffic = trafficCard(rollout, live ? status.traffic : '');
+  if (!live) return [top, notes, traffic, commits, h('div.columns', h('div', story, missing), h('div', history))];
+  return [top, notes, progressCard(status), traffic, stagesCard(status, detail, now), commits, h('div.columns',
     h('div', troubledCard(status, detail), mapCard(status), plotCard(shipped, detail.commits, status.stages[0]), missing,
       barsCard(service, detail.barred)),
     h('div', story, hotfixCard(status), tryoutsCard(service, status.tryouts), pinsCard(service, status.pins), canariesCard(status.canaries, now), history, bytesCard(status)))];
@@ -41,9 +44,9 @@ function missingDetail({unread, overdue, error}) {
 
 // runs is the verb for a rollout that has ended. A page about the past has none.
 const about = (r, runs) => [
-  runs ? r.ending ? `${runs} build ` : 'Rolling out build ' : 'Build ', h('code', short(r.release.build)), r.stage && ` in ${r.stage}`,
+  runs ? r.ending ? `${runs} build ` : isRestart(r) ? 'Restarting build ' : 'Rolling out build ' : 'Build ', h('code', short(r.release.build)), r.stage && ` in ${r.stage}`,
   ` · ${bytes(r.release.sizeBytes)}`, r.release.commit && [' · commit ', builtCommit(r.release)], ` · ordered by ${r.orderedBy}`,
-  r.previous && [' · ', differenceLink(r, 'What changed')]];
+  r.previous && !isRestart(r) && [' · ', differenceLink(r, 'What changed')]];
 
 const differenceLink = (r, label) => h('a', {href: over({from: r.previous.rollout, to: r.id})}, label);
 
@@ -56,10 +59,11 @@ function rollbackOf(rollout, status, detail) {
 function buttons(status, detail) {
   const r = status.rollout, running = r && !r.ending && r, target = undoable(status, detail.history);
   return h('div.buttons', {id: 'orders'},
-    orderButton('pause', !r?.pausedBy && running), orderButton('promote', running && !r.pausedBy && inEarlyBake(r) && r), orderButton('abort', running),
+    orderButton('pause', !r?.pausedBy && running), orderButton('promote', running && !r.pausedBy && inEarlyBake(r) && r), orderButton(isRestart(running) ? 'abortRestart' : 'abort', running),
+    orderButton('restart', status.stableBuild && !status.restart && status.service !== 'fleetwave-agent' && {service: status.service}),
     orderButton('freeze', !status.frozenBecause && {service: status.service}),
     // Just after a rollback, another would take out a build that has done nothing wrong. It gets neither a colour nor a key.
-    orderButton('rollback', rollbackOf(target, status, detail), target && target !== r && !onlyRotates(r) ? {quiet: true} : {id: 'rollback'}));
+    orderButton('rollback', rollbackOf(target, status, detail), target && target !== r && !onlyRotates(r) && !isRestart(r) ? {quiet: true} : {id: 'rollback'}));
 }
 
 const trafficTones = {good: 'good', bad: 'bad', undecided: 'idle'};
@@ -81,7 +85,9 @@ function liveNotes(status, problems, now) {
     waitingFor && !holdsUp(problems, service) && h('div.note.busy',
       h('span', h('b', 'Waiting for '), what, h('span.why', why)),
       left > 0 && h('small', `${duration(left)} at most`)),
-    traffic && note(trafficTones[traffic], `The verdict from the traffic is ${traffic}`, evidence),
+    traffic && note(trafficTones[traffic], `The verdict from the traffic is ${traffic}`, withoutFigures(evidence)),
+    status.restart && !(isRestart(status.rollout) && !status.rollout.ending) &&
+      note('busy', `A restart of ${count(status.restart.hostCount, 'host')} is next`, `It was ordered by ${status.restart.by}.`),
     settings && !settings.withdrawnWith && note('busy', `Revision ${settings.revision} of the settings is pending`,
       `It changes ${settings.changes.join(', ')}, and goes out ${whenSettingsGo(settings)}.`),
   ];
@@ -91,12 +97,12 @@ function liveNotes(status, problems, now) {
 function verdict(r, latest, live) {
   const {ending, withdrawal} = r;
   if (!ending) return null;
-  const what = withdrawal ? `Withdrawn by ${withdrawal.orderedBy}` : !succeeded(r) ? `Rolled back ${causes[ending.cause] ?? ''}`
+  const what = isRestart(r) ? rolloutState(r)[1] : withdrawal ? `Withdrawn by ${withdrawal.orderedBy}` : !succeeded(r) ? `Rolled back ${causes[ending.cause] ?? ''}`
     : changesNothing(r) ? 'Succeeded, and changed nothing' : 'Succeeded';
   const tone = live ? 'idle' : succeeded(r) && !withdrawal ? 'good' : 'bad';
   return h('div.note.' + tone, {id: 'verdict'},
     h('span', live && [r === latest ? 'The last rollout, of build ' : 'The last rollback, of build ', h('code', short(r.release.build)), ': '], h('b', what),
-      h('span.why', sentence(withdrawal?.reason ?? ending.reason))),
+      h('span.why', sentence(withdrawal?.reason ?? withoutFigures(ending.reason)))),
     h('small', withdrawal ? `at ${clock(withdrawal.committed)}` : `at ${clock(ending.ended)}, after ${duration(elapsed(r.accepted, ending.ended))}`));
 }
 
@@ -136,7 +142,7 @@ function timelineCard(r, build, now) {
       step('healthy', name, wave.reached, r.waves[i + 1]?.opened ?? decided);
     }
   });
-  if (r.ending && !succeeded(r)) step('failing', 'Order the rollback', decided, r.ending.ended);
+  if (r.ending && !succeeded(r)) step('failing', isRestart(r) ? 'Stop the restart' : 'Order the rollback', decided, r.ending.ended);
   return card('Timeline',
     `from ${clock(r.accepted)}` + (r.ending ? '' : `, deadline in ${duration(+r.accepted.fleetMs + +r.policy.deadlineMs - now.fleetMs)}`),
     h('ol.timeline', steps.map(s => s.phase
@@ -144,7 +150,13 @@ function timelineCard(r, build, now) {
         h('div', h('i.' + s.phase, {style: `margin-left: ${Math.min(99, 100 * s.from / total)}%; width: ${100 * (s.to - s.from) / total}%`})),
         h('span', duration(s.to - s.from)))
       : h('li.none', h('span', s.name), h('div'), h('span', r.ending ? 'never' : 'next')))),
-    r.waves.flatMap((wave, i) => wave.findings.map(finding => h('p.quiet', h('b', `Wave ${i + 1}: `), finding))));
+    r.waves.flatMap((wave, i) => wave.findings.map(finding => h('p.quiet', h('b', `Wave ${i + 1}: `), withoutFigures(finding)))));
+}
+
+function trafficCard(r, soFar) {
+  const ofWaves = r?.waves.flatMap((wave, i) => wave.findings.map(finding => [`Wave ${i + 1}`, finding])) ?? [];
+  const figures = figuresTable([...ofWaves, [`Wave ${r?.waves.length}`, r?.ending?.reason ?? ''], ['So far', soFar]]);
+  return figures && h('div', {id: 'traffic'}, card('Verdicts from the traffic', null, figures));
 }
 
 const sources = {rack: 'Same rack', region: 'Same region', wan: 'Other regions', store: 'Stores'};
@@ -169,7 +181,7 @@ function stagesCard(status, detail, now) {
   const {service, stages, rollout, health} = status, {history} = detail;
   const release = r => [h('code', r.build.slice(0, 8)), r.commit && [h('span.quiet', ' from '), builtCommit(r)]];
   const stable = stage => ({build: stage.stableBuild, commit: stage.stableCommit, builtFrom: stage.stableBuiltFrom, without: stage.stableWithout});
-  const inForce = stage => history.find(r => r.stage === stage.name && succeeded(r) && !r.withdrawal && !onlyRotates(r) && r.release.build === stage.stableBuild);
+  const inForce = stage => history.find(r => r.stage === stage.name && succeeded(r) && !r.withdrawal && !onlyRotates(r) && !isRestart(r) && r.release.build === stage.stableBuild);
   const atGate = (stage, gate) => h('div.gate',
     h('span', release(gate), h('span.why', gate.waitingFor && `Waiting for ${gate.waitingFor}`,
       gate.soakEndsFleetMs > now.fleetMs && ` (${duration(gate.soakEndsFleetMs - now.fleetMs)} of soak left)`,
@@ -223,6 +235,6 @@ function historyCard(history, shown) {
     history.map(r => r.id === shown?.id ? shown : r).map(r => [
       h('a', {href: link({service: r.service, rollout: r.id}), 'aria-current': r === shown && 'true'}, clock(r.accepted)),
       [h('code', r.release.build.slice(0, 8)), h('span.why.quiet', r.release.commit && [commitLink(r.release.builtFrom || r.release.commit), ' '],
-        [r.stage, r.settingsOnly ? 'settings' : !r.chosenBecause && `by ${r.orderedBy}`].filter(Boolean).join(', '))],
-      r.ending && duration(elapsed(r.accepted, r.ending.ended)), badge(rolloutState(r)), r.previous && differenceLink(r, 'Diff')])));
+        [r.stage, isRestart(r) ? `restart by ${r.orderedBy}` : r.settingsOnly ? 'settings' : !r.chosenBecause && `by ${r.orderedBy}`].filter(Boolean).join(', '))],
+      r.ending && duration(elapsed(r.accepted, r.ending.ended)), badge(rolloutState(r)), r.previous && !isRestart(r) && differenceLink(r, 'Diff')])));
 }
