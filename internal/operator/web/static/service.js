@@ -60,7 +60,7 @@ function buttons(status, detail) {
   const r = status.rollout, running = r && !r.ending && r, target = undoable(status, detail.history);
   return h('div.buttons', {id: 'orders'},
     orderButton('pause', !r?.pausedBy && running), orderButton('promote', running && !r.pausedBy && inEarlyBake(r) && r), orderButton(isRestart(running) ? 'abortRestart' : 'abort', running),
-    orderButton('restart', status.stableBuild && !status.restart && status.service !== 'fleetwave-agent' && {service: status.service}),
+    orderButton('restart', status.stableBuild && !running && !status.restart && status.service !== 'fleetwave-agent' && {service: status.service}),
     orderButton('freeze', !status.frozenBecause && {service: status.service}),
     // Just after a rollback, another would take out a build that has done nothing wrong. It gets neither a colour nor a key.
     orderButton('rollback', rollbackOf(target, status, detail), target && target !== r && !onlyRotates(r) && !isRestart(r) ? {quiet: true} : {id: 'rollback'}));
