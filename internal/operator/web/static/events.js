@@ -46,7 +46,7 @@ export async function eventsPanel({service = '', events: period, until = '', on 
       const label = words ? `Last ${words}` : 'All';
       return name === period ? h('b', label) : h('a', {href: moved({events: name})}, label);
     }), until && h('a', {href: moved({until: ''})}, 'Back to now'),
-    h('input', {'data-end': 'on', value: on, 'aria-label': 'Only these hosts', placeholder: 'Only hosts such as rack=r7', spellcheck: false})),
+    h('input', {'data-end': 'on', value: on, 'aria-label': 'Only these hosts', placeholder: 'Hosts, as in rack=r7', spellcheck: false})),
     h('div.notes', list.relaysMissing.length > 0 && h('div.note.warn', h('span', h('b', 'What has happened on some hosts is missing'),
       h('span.why', `These relays do not answer: ${list.relaysMissing.join(', ')}.`))),
     known > 0 && !(list.more && oldest > known) && h('p.quiet', `Some relays have forgotten what happened before ${clock({wallUnixMs: known})}.`)),

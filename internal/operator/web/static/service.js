@@ -235,6 +235,6 @@ function historyCard(history, shown) {
     history.map(r => r.id === shown?.id ? shown : r).map(r => [
       h('a', {href: link({service: r.service, rollout: r.id}), 'aria-current': r === shown && 'true'}, clock(r.accepted)),
       [h('code', r.release.build.slice(0, 8)), h('span.why.quiet', r.release.commit && [commitLink(r.release.builtFrom || r.release.commit), ' '],
-        [r.stage, isRestart(r) ? `restart by ${r.orderedBy}` : r.settingsOnly ? 'settings' : !r.chosenBecause && `by ${r.orderedBy}`].filter(Boolean).join(', '))],
+        [r.stage, isRestart(r) ? 'restart' : r.settingsOnly ? 'settings' : !r.chosenBecause && `by ${r.orderedBy}`].filter(Boolean).join(', '))],
       r.ending && duration(elapsed(r.accepted, r.ending.ended)), badge(rolloutState(r)), r.previous && !isRestart(r) && differenceLink(r, 'Diff')])));
 }
