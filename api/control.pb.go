@@ -5158,6 +5158,8 @@ type ListHostsRequest struct {
 	OnlyInWaves bool `protobuf:"varint,7,opt,name=only_in_waves,json=onlyInWaves,proto3" json:"only_in_waves,omitempty"`
 	// Only hosts on which the release of their goal has failed at least once, whether or not it is healthy now.
 	OnlyRestarted bool `protobuf:"varint,180,opt,name=only_restarted,json=onlyRestarted,proto3" json:"only_restarted,omitempty"`
+	// Give only each host's node, and whether it is present. That is much quicker.
+	OnlyNodes     bool `protobuf:"varint,10800,opt,name=only_nodes,json=onlyNodes,proto3" json:"only_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5244,6 +5246,13 @@ func (x *ListHostsRequest) GetOnlyInWaves() bool {
 func (x *ListHostsRequest) GetOnlyRestarted() bool {
 	if x != nil {
 		return x.OnlyRestarted
+	}
+	return false
+}
+
+func (x *ListHostsRequest) GetOnlyNodes() bool {
+	if x != nil {
+		return x.OnlyNodes
 	}
 	return false
 }
@@ -10894,7 +10903,7 @@ const file_control_proto_rawDesc = "" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"E\n" +
 	"\x16ListCanaryRunsResponse\x12+\n" +
-	"\x04runs\x18\x01 \x03(\v2\x17.fleetwave.v1.CanaryRunR\x04runs\"\xad\x02\n" +
+	"\x04runs\x18\x01 \x03(\v2\x17.fleetwave.v1.CanaryRunR\x04runs\"\xcd\x02\n" +
 	"\x10ListHostsRequest\x122\n" +
 	"\bselector\x18\x01 \x01(\v2\x16.fleetwave.v1.SelectorR\bselector\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12#\n" +
@@ -10903,7 +10912,9 @@ const file_control_proto_rawDesc = "" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12!\n" +
 	"\fonly_failing\x18\x06 \x01(\bR\vonlyFailing\x12\"\n" +
 	"\ronly_in_waves\x18\a \x01(\bR\vonlyInWaves\x12&\n" +
-	"\x0eonly_restarted\x18\xb4\x01 \x01(\bR\ronlyRestarted\"Y\n" +
+	"\x0eonly_restarted\x18\xb4\x01 \x01(\bR\ronlyRestarted\x12\x1e\n" +
+	"\n" +
+	"only_nodes\x18\xb0T \x01(\bR\tonlyNodes\"Y\n" +
 	"\x11ListHostsResponse\x12.\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x18.fleetwave.v1.HostStatusR\x05hosts\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\rR\x05total\"\xf9\x01\n" +
