@@ -5,9 +5,9 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 GREETING = "Hello"
 
 
-def serve(name):
+def serve(name: str) -> None:
     class Handler(BaseHTTPRequestHandler):
-        def do_GET(self):
+        def do_GET(self) -> None:
             self.send_response(200)
             self.end_headers()
             self.wfile.write(f"{GREETING} from {name}\n".encode())

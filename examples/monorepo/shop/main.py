@@ -1,3 +1,3 @@
-import greeter
+import greeter  # type: ignore[import-not-found]  # The build copies it here.
 
 greeter.serve("the shop")
