@@ -259,7 +259,7 @@ func (s *service) decide(svc *state.Service) (d rollout.Decision) {
 		d.Command = turns
 	}
 	if d.Command == nil && rollout.UnreadBranch(svc).What != "" {
-		d.Command = s.train.NoteBranchRead(svc)
+		d.Command, d.AgainWithin = s.train.NoteBranchRead(svc), rollout.Sooner(d.AgainWithin, rollout.Leisurely)
 	}
 	if d.Command == nil {
 		d.Command = s.rollouts.KeepHome(svc)

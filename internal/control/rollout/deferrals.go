@@ -100,7 +100,7 @@ func (d *deferrals) takeBack(svc *state.Service) turnChanges {
 	if !fleet.KeepsReplicas(svc.TurnPolicy()) {
 		return c
 	}
-	bounds, mayWait := fleet.LabelBounds(svc.TurnPolicy()), d.healthyOn(svc, svc.ReleasesDeferralsCover()...)
+	bounds, mayWait := fleet.LabelBounds(svc.TurnPolicy()), roaring.Or(d.onGood, d.healthyOn(svc, svc.ReleasesDeferralsCover()...))
 	mayWait.AndNot(svc.Deferred())
 	toHold := roaring.And(mayWait, d.heldBehind(svc))
 	if track.TakingTurnsBack(svc.Turns) {
@@ -137,11 +137,11 @@ func (d *deferrals) heldBehind(svc *state.Service) *roaring.Bitmap {
 	waiting.AndNot(svc.Drained())
 	waiting.Or(roaring.AndNot(roaring.And(svc.Deferred(), d.holding), roaring.Or(behind, d.onGoal)))
 	waiting.And(d.healthy)
-	held, others, waitingSet := roaring.New(), roaring.AndNot(behind, waiting), &countedSet{hosts: waiting}
+	held, waitingSet := roaring.New(), &countedSet{hosts: waiting}
 	for _, bound := range fleet.LabelBounds(svc.TurnPolicy()) {
-		for s := range d.shardsBy(bound.Label).shardsOf(others) {
+		for s := range d.shardsBy(bound.Label).shardsOf(behind) {
 			if bound.Keep > 0 && s.countIn(waitingSet) > 0 {
-				held.AddMany(slices.Collect(s.among(others)))
+				held.AddMany(slices.Collect(s.among(behind)))
 			}
 		}
 	}
@@ -153,6 +153,10 @@ func (d *deferrals) giveTurns(svc *state.Service) turnChanges {
 	// A host that is down needs no turn to start its release, and stays deferred in case it comes up on another.
 	late := roaring.FastAnd(deferred, d.healthy, d.holding)
 	late.AndNot(roaring.FastOr(d.onGoal, toDrain, d.heldBehind(svc)))
+	// The others stand in for canaries, or have left the service.
+	outside := roaring.AndNot(deferred, d.members)
+	borrowed := roaring.FastAnd(outside, svc.Members(), d.healthy)
+	late.Or(borrowed)
 	if svc.Running().GetPausedBy() != "" {
 		late.Clear()
 	}
@@ -167,9 +171,7 @@ func (d *deferrals) giveTurns(svc *state.Service) turnChanges {
 	if d.tooSoon(svc) {
 		return turnChanges{needed: c.needed, due: c.due || !deferred.IsEmpty()}
 	}
-	// The others are canaries, or have left the service.
-	outside := roaring.AndNot(deferred, d.members)
-	c.resumed.Or(roaring.Or(roaring.AndNot(outside, d.healthy), budget.spared(roaring.And(outside, d.healthy))))
+	c.resumed.Or(roaring.AndNot(outside, borrowed))
 	if done := roaring.And(deferred, d.onGoal); !done.IsEmpty() && d.Now() >= d.tidyAt {
 		c.resumed.Or(done)
 		d.tidyAt = d.Now() + tidyEvery

@@ -13,6 +13,7 @@ type standing struct {
 	members *roaring.Bitmap
 	healthy *roaring.Bitmap // on any release
 	onGoal  *roaring.Bitmap // healthy on the release that they are assigned
+	onGood  *roaring.Bitmap // healthy on the stable release of their stage, or its fallback
 	steady  *roaring.Bitmap // healthy, and with no right to stop their programs
 	holding *roaring.Bitmap // have the build that they are assigned
 	// readyOn has the healthy hosts by release, less those that have told balancers that they are about to stop.
@@ -33,7 +34,7 @@ func (r *replicas) standingUnder(svc *state.Service, goal *api.Goal) standing {
 		onGoal: roaring.New(), unstarted: roaring.New(), stopped: roaring.New(), behind: roaring.New(),
 		readyOn: r.readyByRelease(svc),
 		holding: roaring.New(), ended: r.Reports.Hosts(svc.Name(), api.Fact_KIND_BLOCKED, "").Clone(),
-		steady: roaring.And(fleet.Hosts(goal.GetDeferral().GetHosts()), r.healthyOn(svc, goal.GetDeferral().GetReleases()...)),
+		steady: roaring.New(), onGood: roaring.New(),
 	}
 	for _, share := range fleet.Partition(goal) {
 		followers := share.Followers(s.members)
@@ -51,6 +52,8 @@ func (r *replicas) standingUnder(svc *state.Service, goal *api.Goal) standing {
 			}
 			continue
 		}
+		stable, fallback := fleet.Good(goal, share.Assignment)
+		s.onGood.Or(roaring.And(followers, r.healthyOn(svc, stable.GetId(), fallback.GetId())))
 		s.onGoal.Or(saying(api.Fact_KIND_HEALTHY, share.Release.Id))
 		s.holding.Or(saying(api.Fact_KIND_HOLDS, share.Release.Build))
 		s.steady.Or(roaring.And(followers, r.healthyOn(svc, share.Leaving...)))
@@ -65,6 +68,9 @@ func (r *replicas) standingUnder(svc *state.Service, goal *api.Goal) standing {
 	}
 	s.behind.AndNot(s.onGoal)
 	s.steady.Or(s.onGoal)
+	if deferral := goal.GetDeferral(); deferral != nil {
+		s.steady.Or(roaring.And(fleet.Hosts(deferral.Hosts), roaring.Or(s.onGood, r.healthyOn(svc, deferral.Releases...))))
+	}
 	s.steady.And(roaring.AndNot(s.members, r.Reports.Hosts(svc.Name(), api.Fact_KIND_STOPPING, "")))
 	s.ended.Or(s.stopped)
 	s.ended.AndNot(s.steady)

@@ -42,9 +42,10 @@ func CheckCanaryShare(spec *api.Service, version uint32) error {
 	return nil
 }
 
-// outOfCountAsCanaries returns the canaries, and the former canaries that have yet to leave their groups.
+// outOfCountAsCanaries returns the canaries, drained or not, and the former canaries that have yet to leave their groups.
 func (tr *Track) outOfCountAsCanaries() *roaring.Bitmap {
 	hosts := tr.Canaries()
+	hosts.Or(roaring.And(tr.canaries, tr.Drained()))
 	for _, g := range tr.CanaryGroups {
 		if !g.Borrowed {
 			hosts.Or(fleet.Hosts(g.Hosts))

@@ -99,11 +99,19 @@ func (tr Editor) deferMissing(r *api.Rollout, proven *roaring.Bitmap) {
 	}
 }
 
-// deferBorrowed has a host that stood in for canaries take a turn to go back, once the run that the last goal gives it has ended. After
-// an incident it may be the first of its shard to be up.
+// deferBorrowed has a host that stands in for canaries take a turn to begin a run, and another to go back. It finds those by what the
+// last goal has. After an incident the host may be the first of its shard to be up.
 func (tr Editor) deferBorrowed() {
 	if !fleet.KeepsReplicas(tr.Spec.Policy) {
 		return
+	}
+	for i, g := range tr.CanaryGroups {
+		for _, side := range tr.RoundOf(uint32(i + 1)).GetSides() {
+			isRun := func(r *api.Release) bool { return r.Rollout == side.Release.Rollout }
+			if g.Borrowed && side.Run.Opened != nil && tr.Goal != nil && !slices.ContainsFunc(fleet.Releases(tr.Goal), isRun) {
+				tr.Defer(roaring.And(fleet.Hosts(g.Hosts), fleet.Hosts(side.Hosts)))
+			}
+		}
 	}
 	for _, a := range tr.Goal.GetAssignments() {
 		if !fleet.IsCanaryGroup(a.Group) || !fleet.HasCandidate(tr.Goal, a) {

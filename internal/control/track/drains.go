@@ -31,14 +31,16 @@ func (tr *Track) Drained() *roaring.Bitmap {
 	return roaring.And(fleet.Hosts(tr.Main().DrainedHosts), tr.Members())
 }
 
-// IsMostlyDrainedWith reports whether an order to drain some hosts would stop more of the members than before, and over half.
+// IsMostlyDrainedWith reports whether an order to drain some hosts would stop more of the members than before, and over half. Canaries
+// are left out of account.
 func (tr *Track) IsMostlyDrainedWith(hosts *roaring.Bitmap) bool {
 	if tr.Name() == fleet.AgentService || tr.Deleted || !tr.Members().Intersects(hosts) {
 		return false
 	}
-	before := tr.ToDrain()
-	after := fleet.Count(roaring.Or(before, roaring.And(tr.Members(), hosts)))
-	return after > fleet.Count(before) && 2*after > fleet.Count(tr.Members())
+	all := roaring.AndNot(tr.Members(), tr.outOfCountAsCanaries())
+	before := roaring.And(all, tr.ToDrain())
+	after := fleet.Count(roaring.Or(before, roaring.And(all, hosts)))
+	return after > fleet.Count(before) && 2*after > fleet.Count(all)
 }
 
 func (tr *Track) drainAssignments() []*api.Assignment {

@@ -79,6 +79,8 @@ const (
 	EndTryouts        Act = "fleetwave try --end"
 	Pin               Act = "fleetwave pin"
 	Unpin             Act = "fleetwave unpin"
+	Drain             Act = "fleetwave hosts drain"
+	Undrain           Act = "fleetwave hosts undrain"
 	UnpinAll          Act = "fleetwave unpin --all"
 	Unbar             Act = "fleetwave unbar"
 	Keep              Act = "fleetwave keep --thaw"

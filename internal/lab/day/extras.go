@@ -12,6 +12,9 @@ import (
 // WithPins returns the day with orders to pin and unpin hosts between its steps.
 func (d Day) WithPins() Day { return d.with(0x914, Pin, Pin, Pin, Unpin, Unpin, UnpinAll) }
 
+// WithDrains returns the day with orders to drain hosts, and to end that, between its steps.
+func (d Day) WithDrains() Day { return d.with(0xd4a1, Drain, Drain, Undrain) }
+
 // WithHotfixes returns the day with orders to ship and end hotfixes between its steps. None is ever merged.
 func (d Day) WithHotfixes() Day { return d.with(0xf1c5, Hotfix, EndHotfix) }
 

@@ -255,6 +255,12 @@ func (t *Team) request(step Step, sight Sight) told.Request {
 	case Unpin:
 		host := Choose(slices.Sorted(maps.Keys(sight.Pinned)), step.Choice)
 		return about(host, &api.UnpinRequest{Service: service, Hosts: hostCalled(host)})
+	case Drain:
+		host := Choose(sight.Hosts, step.Choice)
+		return about(host, &api.ChangeNodeRequest{Action: api.ChangeNodeRequest_ACTION_DRAIN, Name: host, Reason: reason})
+	case Undrain:
+		host := Choose(sight.Hosts, step.Choice)
+		return about(host, &api.ChangeNodeRequest{Action: api.ChangeNodeRequest_ACTION_UNDRAIN, Name: host})
 	case UnpinAll:
 		return &api.UnpinRequest{Service: service, All: true}
 	case Unbar:

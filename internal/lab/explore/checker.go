@@ -57,6 +57,7 @@ type checker struct {
 	borrowed map[uint32]bool
 	// incidents has the kinds of incident that were going on at the last entry of the log.
 	incidents map[api.Incident_Kind]bool
+	replicas  replicaWatch
 }
 
 // A success is the commit of a rollout's success.
@@ -103,7 +104,7 @@ type knowledge struct {
 
 func newChecker(w *run) *checker {
 	return &checker{
-		w: w, started: map[string]string{}, goals: map[uint64]*api.Goal{},
+		w: w, replicas: newReplicaWatch(), started: map[string]string{}, goals: map[uint64]*api.Goal{},
 		periods: map[*host][]period{}, offGoal: map[*host]time.Duration{}, orders: map[*api.SupervisorOrder]knowledge{},
 		attempts: map[*world.Program]*attempt{}, changes: map[string]change{}, borrowed: map[uint32]bool{},
 		incidents: map[api.Incident_Kind]bool{}, readyAt: map[string][]time.Duration{}, cutAt: map[string][]time.Duration{},
@@ -154,6 +155,7 @@ func (c *checker) Committed(cmd *api.Command, result state.Result) {
 	}
 	c.noteChange(cmd)
 	c.checkPins(cmd)
+	c.followTurns(cmd)
 	if c.checkTryouts(cmd); cmd.Tryout != "" {
 		return
 	}
@@ -320,6 +322,7 @@ func knowsOfHealth(heard *api.SupervisorState, serving *api.Program) bool {
 func (c *checker) ProgramChanging(e world.ProgramEvent) {
 	h, p, known := c.w.hostNamed[e.Host.Name], e.Program.Program, c.orders[e.Order]
 	c.w.note("%s: build %s %v %s", h.Name, fleet.Short(p.Release.Build), e.Change, e.Cause)
+	c.checkReplica(h, e, known.goal)
 	c.noteAttempt(e)
 	if e.Fails() {
 		h.noteFailure(e)

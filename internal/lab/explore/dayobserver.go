@@ -104,6 +104,10 @@ func (d *dayRun) view() told.View {
 			return !strings.HasPrefix(a.Group, fleet.PinGroupPrefix) && fleet.Hosts(a.Hosts).Contains(h.Number)
 		}))
 	}
+	view.Drained = map[string]bool{}
+	for _, name := range d.Log.Truth.HostNames(svc.Drained()) {
+		view.Drained[name] = true
+	}
 	view.Pinned = map[string]*api.Release{}
 	for _, h := range d.hosts {
 		if r := pinnedTo(svc.Goal, h); r != nil {

@@ -149,6 +149,8 @@ func (d *dayRun) command(o told.Order) *api.Command {
 		cmd.Kind = &api.Command_Hotfix{Hotfix: r}
 	case *api.TryRequest:
 		cmd.Kind = &api.Command_Try{Try: r}
+	case *api.ChangeNodeRequest:
+		cmd.Service, cmd.Kind = "", &api.Command_ChangeNode{ChangeNode: r}
 	case *api.PinRequest:
 		cmd.Kind = &api.Command_Pin{Pin: r}
 	case *api.UnpinRequest:

@@ -58,6 +58,9 @@ type DayReport struct {
 // DrawDay returns a seed's day, with pins and hotfixes if the mix has those.
 func DrawDay(seed uint64, mix Mix) day.Day {
 	plan := day.Draw(seed)
+	if mix[Shards] {
+		plan = plan.WithDrains()
+	}
 	if mix[Pins] {
 		plan = plan.WithPins()
 	}
@@ -277,7 +280,8 @@ func (d *dayRun) evening() {
 	if d.failed() {
 		return
 	}
-	if d.play(day.Dusk...); len(d.service().Pins) > 0 {
+	d.play(day.Dusk...)
+	if d.endDrains(); len(d.service().Pins) > 0 {
 		d.play(day.Step{Act: day.UnpinAll})
 	}
 	if len(d.Log.Truth.FleetFreezes()) > 0 {

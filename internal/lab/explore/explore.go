@@ -75,6 +75,9 @@ func Run(seed uint64, mix Mix, trace io.Writer) Report {
 	if w.has[LostHosts] {
 		w.loseHostsInTurn()
 	}
+	if w.has[Shards] && !w.has[Stages] && !w.failed() {
+		w.demandShardsStayUp()
+	}
 	if !w.failed() {
 		w.degrade()
 	}
@@ -164,6 +167,9 @@ func (w *run) drawService() fleetSize {
 	if w.has[Tryouts] {
 		w.spec.Try = &api.TryPolicy{Secrets: true}
 	}
+	if w.has[Shards] {
+		w.prepareShards(&size)
+	}
 	if w.has[Stages] {
 		w.spec.Stages = w.drawStages()
 	}
@@ -205,6 +211,8 @@ func (w *run) startFleet(size fleetSize, define func() error) {
 		host := node(api.Role_ROLE_HOST, i+1, i%regions)
 		if host.Rack = fmt.Sprint("rack-", i/6); i >= size.hosts {
 			host.Labels = map[string]string{"canary": "yes"}
+		} else {
+			host.Labels = w.shardLabels(i)
 		}
 		if size.labels != nil {
 			host.Labels = size.labels[i]

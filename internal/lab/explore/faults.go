@@ -32,6 +32,9 @@ func (w *run) keepBreaking() {
 	if w.has[LostHosts] {
 		menu = slices.Concat(menu, lostHostFaults, lostHostFaults)
 	}
+	if w.has[Shards] {
+		menu = append(menu, drainSomeHosts, drainSomeHosts, cutHostPower)
+	}
 	gap := pick(w, []time.Duration{3 * time.Second, 10 * time.Second, 30 * time.Second})
 
 	var next func()

@@ -42,10 +42,13 @@ const (
 	Teams Feature = "teams"
 	// Hotfixes has operators ship refs ahead of the branch. A run has it only if it is asked for.
 	Hotfixes Feature = "hotfixes"
+	// Shards has stop-first programs in shards of three, with drains and sometimes run.advertise. A run has it only if it is asked for, and
+	// then goes without LostHosts.
+	Shards Feature = "shards"
 )
 
 // Features lists them all. A seed draws each by itself, so any range of seeds mixes them in every way.
-var Features = []Feature{Canaries, Reverts, Stages, StopFirst, Turns, Outages, Settings, UntidyGit, GoingBack, SlowServers, LostHosts, SlowBuilds, Order, Pins, Tryouts, Teams, Hotfixes}
+var Features = []Feature{Canaries, Reverts, Stages, StopFirst, Turns, Outages, Settings, UntidyGit, GoingBack, SlowServers, LostHosts, SlowBuilds, Order, Pins, Shards, Tryouts, Teams, Hotfixes}
 
 // A Mix overrides a seed's draw of some features. The zero Mix overrides none.
 type Mix map[Feature]bool
@@ -79,7 +82,7 @@ func (w *run) drawFeatures(seed uint64, mix Mix) {
 		switch f {
 		case GoingBack:
 			w.has[f] = seed%2 == 1
-		case SlowServers, LostHosts, Order, SlowBuilds, Pins, Tryouts, Teams, Hotfixes:
+		case SlowServers, LostHosts, Order, SlowBuilds, Pins, Shards, Tryouts, Teams, Hotfixes:
 		default:
 			w.has[f] = w.chance(0.5)
 		}
@@ -87,6 +90,7 @@ func (w *run) drawFeatures(seed uint64, mix Mix) {
 			w.has[f] = chosen
 		}
 	}
+	w.has[LostHosts] = w.has[LostHosts] && !w.has[Shards]
 	w.has[Stages] = w.has[Stages] && !w.has[LostHosts]
 	if w.has[SlowBuilds] {
 		w.has[Canaries], w.has[Reverts], w.pace.compile = true, true, slowCompile

@@ -48,8 +48,10 @@ func (w *run) endPins() {
 
 // pinnedTo returns the release on which a goal pins a host, or nil.
 func pinnedTo(goal *api.Goal, h *host) *api.Release {
-	if a := fleet.Assign(goal, h.Node); strings.HasPrefix(a.GetGroup(), fleet.PinGroupPrefix) && !fleet.IsTryoutGroup(a.Group) {
-		return a.Release
+	for _, a := range goal.GetAssignments() { // A drained host keeps its pin.
+		if strings.HasPrefix(a.Group, fleet.PinGroupPrefix) && !fleet.IsTryoutGroup(a.Group) && fleet.Hosts(a.Hosts).Contains(h.Number) {
+			return a.Release
+		}
 	}
 	return nil
 }

@@ -29,9 +29,7 @@ func (c *checker) checkAlone(s *world.Supervisor, started *world.Program) {
 // unhealthy may be its own successor, and so may one that has recovered while the order to stop it was on its way.
 func (c *checker) checkMakingWay(h *host, old *world.Program, known knowledge) {
 	c.w.counts[StopsFirst]++
-	periods := c.periods[h]
-	justRecovered := old.FaultNs != 0 && len(periods) > 0 && c.w.now() < periods[len(periods)-1].from+fleet.ExtendedPermitDrain
-	unhealthy := !old.Healthy || justRecovered
+	unhealthy := !old.Healthy || c.hasJustRecovered(h, old)
 	succeeds := func(r *api.Release) bool {
 		if r == nil || h.disk.find(r.Build) == nil || (r.Id == old.Release.Id && !unhealthy) {
 			return false

@@ -51,6 +51,8 @@ type View struct {
 	Stages []*api.GoodReleases
 	// Pinned has, by name, the hosts that the goal pins, with their releases.
 	Pinned map[string]*api.Release
+	// Drained has the names of the hosts on which the goal has stopped the service.
+	Drained map[string]bool
 }
 
 // GoodFor returns the stable release of a host's stage, and its fallback. listsHost reports whether an assignment names that host.
@@ -105,6 +107,7 @@ type Model struct {
 	files     files
 	pins      pins
 	tryouts   tryouts
+	drains    drains
 	hotfixes  hotfixes
 	teams     teams
 	secrets   map[string]*secret // by name
@@ -215,6 +218,7 @@ func (m *Model) follow(e event) {
 	m.followCommits(e)
 	m.checkTarget(e)
 	m.checkFreezeAndBar(e)
+	m.followDrains(e)
 	if m.awaitsKeep {
 		return // Hosts are given none of this.
 	}

@@ -29,6 +29,9 @@ func (m *Model) AtRest(v View, reports Reports, hosts []Host) {
 	healthy := 0
 	for _, h := range hosts {
 		m.checkPinAtRest(v, h)
+		if m.checkDrainAtRest(v, h, reports.Status); v.Drained[h.Name] {
+			continue
+		}
 		if stable := cmp.Or(v.Pinned[h.Name], v.Stages[h.Stage].Stable); h.Serves.GetId() != stable.GetId() {
 			m.violate("host-off-its-goal", "%s serves the release of rollout %q, and not that of %q", h.Name, h.Serves.GetRollout(), stable.GetRollout())
 		}
@@ -43,7 +46,9 @@ func (m *Model) AtRest(v View, reports Reports, hosts []Host) {
 		m.violate("status-is-false", "it calls build %s stable", short(said))
 	}
 	for _, where := range reports.Where {
-		m.checkWhere(where, hosts)
+		if healthy > 0 || len(v.Drained) == 0 { // With every host drained, nothing shows what is live.
+			m.checkWhere(where, hosts)
+		}
 	}
 	if v.Stages[0].Stable != nil {
 		m.checkFileAtRest(v)
@@ -62,7 +67,7 @@ func (m *Model) checkWhere(where *api.GetCommitResponse, hosts []Host) {
 		}
 		if slices.Contains(changes, commit) {
 			serving++
-		} else if m.pins.held[h.Name] == nil {
+		} else if !m.drains.stopped[h.Name] && m.pins.held[h.Name] == nil {
 			everywhere = false
 		}
 	}
