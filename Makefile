@@ -2,7 +2,7 @@ export CGO_ENABLED ?= 0
 # With one set of flags for the package, the tests and the programs that tests build, everything is compiled only once.
 export GOFLAGS := $(shell go env GOFLAGS) -trimpath
 
-.PHONY: build deb release freeze freeze-api freeze-data breaking demo test test-slow premerge test-gitea test-all race check known-bugs planted days faults lint generate docs clean
+.PHONY: build deb release freeze freeze-api freeze-data breaking demo search-stack test test-slow premerge test-gitea test-all race check known-bugs planted days faults lint generate docs clean
 
 # Without git's history there is no fleetwave-migrate, which only an upgrade from 0.2.0 or before needs.
 build:
@@ -36,6 +36,10 @@ breaking:
 
 demo: build
 	bin/fleetwave dev -- examples/hello/demo.sh
+
+# Needs haproxy and python3.
+search-stack: build
+	go run ./examples/search-stack bin/fleetwave
 
 # Most tests spend their time waiting for a fleet, so the number that run at once does not depend on the number of cores.
 # Vetting is left to lint.
@@ -72,7 +76,7 @@ test-all: build
 # The tests of cmd/fleetwave-lab only drive programs that are built apart, which the detector cannot see into. Those of
 # state, reports, rollout and explore play thousands of runs in virtual time, each on a single goroutine, so it would only slow them down.
 race:
-	CGO_ENABLED=1 $(TEST) -race $$(go list $(PACKAGES) | grep -vE '/cmd/fleetwave-lab|/control/(state|reports|rollout)|/lab/explore')
+	CGO_ENABLED=1 $(TEST) -race $$(go list $(PACKAGES) | grep -vE '/cmd/fleetwave-lab|/search-stack|/control/(state|reports|rollout)|/lab/explore')
 
 # Tests against a real Gitea. The first run builds one from its Go module, which takes some minutes.
 GITEA_VERSION = v1.27.3

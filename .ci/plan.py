@@ -15,7 +15,7 @@ JOB_SECONDS = 240  # A suite is divided into jobs of about this length.
 SPARE_CORES = 0.7  # A package gets at least this much more than it keeps busy on average.
 
 # The detector cannot see into the programs that the first three build and drive. The others play each run on one goroutine.
-NO_RACE = r"cmd/fleetwave-lab|examples|deploy|internal/control/(state|reports|rollout)|internal/lab/explore|test/model"
+NO_RACE = r"cmd/fleetwave-lab|examples(/search-stack)?|deploy|internal/control/(state|reports|rollout)|internal/lab/explore|test/model"
 # In these packages only the tests that match run with the detector. The simulator has no goroutines but those of its racks,
 # and those tests play every kind of step and fault on four cores. `make test-slow` runs all of them.
 RACE_ONLY = {"internal/lab/sim": "OnAnyNumberOfCores"}

@@ -327,7 +327,9 @@ type RollbackPreview_Service struct {
 	// The keys of the run section whose values go back.
 	Settings []string `protobuf:"bytes,11,rep,name=settings,proto3" json:"settings,omitempty"`
 	// Set if the service ought to go back, and cannot or cannot yet. It says why.
-	StaysBecause  string `protobuf:"bytes,12,opt,name=stays_because,json=staysBecause,proto3" json:"stays_because,omitempty"`
+	StaysBecause string `protobuf:"bytes,12,opt,name=stays_because,json=staysBecause,proto3" json:"stays_because,omitempty"`
+	// The ref of a hotfix that hosts lose.
+	Hotfix        string `protobuf:"bytes,13,opt,name=hotfix,proto3" json:"hotfix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,6 +448,13 @@ func (x *RollbackPreview_Service) GetStaysBecause() string {
 	return ""
 }
 
+func (x *RollbackPreview_Service) GetHotfix() string {
+	if x != nil {
+		return x.Hotfix
+	}
+	return ""
+}
+
 type RollbackPreview_Commit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -518,9 +527,9 @@ const file_after_proto_rawDesc = "" +
 	"\tLingering\x12\x18\n" +
 	"\aleaving\x18\x01 \x03(\tR\aleaving\x12$\n" +
 	"\x0ebegan_fleet_ms\x18\x02 \x01(\x03R\fbeganFleetMs\x12+\n" +
-	"\x12last_call_fleet_ms\x18\x03 \x01(\x03R\x0flastCallFleetMs\"\xac\x04\n" +
+	"\x12last_call_fleet_ms\x18\x03 \x01(\x03R\x0flastCallFleetMs\"\xc4\x04\n" +
 	"\x0fRollbackPreview\x12A\n" +
-	"\bservices\x18\x01 \x03(\v2%.fleetwave.v1.RollbackPreview.ServiceR\bservices\x1a\xa1\x03\n" +
+	"\bservices\x18\x01 \x03(\v2%.fleetwave.v1.RollbackPreview.ServiceR\bservices\x1a\xb9\x03\n" +
 	"\aService\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1d\n" +
 	"\n" +
@@ -536,7 +545,8 @@ const file_after_proto_rawDesc = "" +
 	"\afreezes\x18\n" +
 	" \x01(\bR\afreezes\x12\x1a\n" +
 	"\bsettings\x18\v \x03(\tR\bsettings\x12#\n" +
-	"\rstays_because\x18\f \x01(\tR\fstaysBecause\x1a2\n" +
+	"\rstays_because\x18\f \x01(\tR\fstaysBecause\x12\x16\n" +
+	"\x06hotfix\x18\r \x01(\tR\x06hotfix\x1a2\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubjectB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"

@@ -63,6 +63,10 @@ const (
 	CommitState_REASON_AWAITS_EARLIER_SERVICE         CommitState_Reason = 10600
 	CommitState_REASON_HELD_IN_EARLIER_SERVICE        CommitState_Reason = 10601
 	CommitState_REASON_ROLLED_BACK_IN_EARLIER_SERVICE CommitState_Reason = 10602
+	// With run.once: its run waits for a person, a person has left its work to the next commit, or other_commit must run first.
+	CommitState_REASON_RUN_UNRESOLVED     CommitState_Reason = 10603
+	CommitState_REASON_RUN_SKIPPED        CommitState_Reason = 10604
+	CommitState_REASON_AWAITS_EARLIER_RUN CommitState_Reason = 10605
 	// It is a culprit, whose revert is on its way or which ships with its fix.
 	CommitState_REASON_CULPRIT_BEING_REVERTED CommitState_Reason = 50
 	CommitState_REASON_CULPRIT                CommitState_Reason = 51
@@ -120,6 +124,9 @@ var (
 		10600: "REASON_AWAITS_EARLIER_SERVICE",
 		10601: "REASON_HELD_IN_EARLIER_SERVICE",
 		10602: "REASON_ROLLED_BACK_IN_EARLIER_SERVICE",
+		10603: "REASON_RUN_UNRESOLVED",
+		10604: "REASON_RUN_SKIPPED",
+		10605: "REASON_AWAITS_EARLIER_RUN",
 		50:    "REASON_CULPRIT_BEING_REVERTED",
 		51:    "REASON_CULPRIT",
 		52:    "REASON_FAILED_IN_INCIDENT",
@@ -168,6 +175,9 @@ var (
 		"REASON_AWAITS_EARLIER_SERVICE":         10600,
 		"REASON_HELD_IN_EARLIER_SERVICE":        10601,
 		"REASON_ROLLED_BACK_IN_EARLIER_SERVICE": 10602,
+		"REASON_RUN_UNRESOLVED":                 10603,
+		"REASON_RUN_SKIPPED":                    10604,
+		"REASON_AWAITS_EARLIER_RUN":             10605,
 		"REASON_CULPRIT_BEING_REVERTED":         50,
 		"REASON_CULPRIT":                        51,
 		"REASON_FAILED_IN_INCIDENT":             52,
@@ -317,7 +327,7 @@ var File_commitstate_proto protoreflect.FileDescriptor
 
 const file_commitstate_proto_rawDesc = "" +
 	"\n" +
-	"\x11commitstate.proto\x12\ffleetwave.v1\"\x8b\f\n" +
+	"\x11commitstate.proto\x12\ffleetwave.v1\"\xe0\f\n" +
 	"\vCommitState\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x128\n" +
 	"\x06reason\x18\x02 \x01(\x0e2 .fleetwave.v1.CommitState.ReasonR\x06reason\x12\x18\n" +
@@ -325,7 +335,7 @@ const file_commitstate_proto_rawDesc = "" +
 	"\fother_commit\x18\x04 \x01(\tR\votherCommit\x12\x19\n" +
 	"\bin_stage\x18\x05 \x01(\tR\ainStage\x12(\n" +
 	"\x0fearlier_service\x18\xe8R \x01(\tR\x0eearlierService\x12\x18\n" +
-	"\asummary\x18\x06 \x01(\tR\asummary\"\x8f\n" +
+	"\asummary\x18\x06 \x01(\tR\asummary\"\xe4\n" +
 	"\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
@@ -355,7 +365,10 @@ const file_commitstate_proto_rawDesc = "" +
 	"\x17REASON_BRANCH_REWRITTEN\x10/\x12\"\n" +
 	"\x1dREASON_AWAITS_EARLIER_SERVICE\x10\xe8R\x12#\n" +
 	"\x1eREASON_HELD_IN_EARLIER_SERVICE\x10\xe9R\x12*\n" +
-	"%REASON_ROLLED_BACK_IN_EARLIER_SERVICE\x10\xeaR\x12!\n" +
+	"%REASON_ROLLED_BACK_IN_EARLIER_SERVICE\x10\xeaR\x12\x1a\n" +
+	"\x15REASON_RUN_UNRESOLVED\x10\xebR\x12\x17\n" +
+	"\x12REASON_RUN_SKIPPED\x10\xecR\x12\x1e\n" +
+	"\x19REASON_AWAITS_EARLIER_RUN\x10\xedR\x12!\n" +
 	"\x1dREASON_CULPRIT_BEING_REVERTED\x102\x12\x12\n" +
 	"\x0eREASON_CULPRIT\x103\x12\x1d\n" +
 	"\x19REASON_FAILED_IN_INCIDENT\x104\x12\x13\n" +

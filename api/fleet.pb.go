@@ -157,20 +157,25 @@ const (
 	Cause_CAUSE_INCIDENT Cause = 7
 	// A bare majority of controllers could not rule out that the deadline had passed, or could not confirm an earlier ending in time.
 	Cause_CAUSE_UNCONFIRMED Cause = 600
+	// With run.once: the program has not exited with 0, or its host cannot tell what became of it.
+	Cause_CAUSE_RUN_FAILED  Cause = 10600
+	Cause_CAUSE_RUN_UNKNOWN Cause = 10601
 )
 
 // Enum value maps for Cause.
 var (
 	Cause_name = map[int32]string{
-		0:   "CAUSE_UNSPECIFIED",
-		1:   "CAUSE_VERDICT",
-		2:   "CAUSE_OPERATOR",
-		3:   "CAUSE_DEADLINE",
-		4:   "CAUSE_OVERTAKEN",
-		5:   "CAUSE_ABORTED",
-		6:   "CAUSE_STALLED",
-		7:   "CAUSE_INCIDENT",
-		600: "CAUSE_UNCONFIRMED",
+		0:     "CAUSE_UNSPECIFIED",
+		1:     "CAUSE_VERDICT",
+		2:     "CAUSE_OPERATOR",
+		3:     "CAUSE_DEADLINE",
+		4:     "CAUSE_OVERTAKEN",
+		5:     "CAUSE_ABORTED",
+		6:     "CAUSE_STALLED",
+		7:     "CAUSE_INCIDENT",
+		600:   "CAUSE_UNCONFIRMED",
+		10600: "CAUSE_RUN_FAILED",
+		10601: "CAUSE_RUN_UNKNOWN",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED": 0,
@@ -182,6 +187,8 @@ var (
 		"CAUSE_STALLED":     6,
 		"CAUSE_INCIDENT":    7,
 		"CAUSE_UNCONFIRMED": 600,
+		"CAUSE_RUN_FAILED":  10600,
+		"CAUSE_RUN_UNKNOWN": 10601,
 	}
 )
 
@@ -2560,8 +2567,10 @@ func (x *Forge) GetCallsPerHour() uint32 {
 type Run struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Started in the build's folder.
-	Command []string          `protobuf:"bytes,1,rep,name=command,proto3" json:"command,omitempty"`
-	Env     map[string]string `protobuf:"bytes,2,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Command []string `protobuf:"bytes,1,rep,name=command,proto3" json:"command,omitempty"`
+	// The program is to exit, as a migration does. Each commit runs at most once, on one host.
+	Once bool              `protobuf:"varint,10600,opt,name=once,proto3" json:"once,omitempty"`
+	Env  map[string]string `protobuf:"bytes,2,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The variables that come from secrets, by the variable's name.
 	Secrets map[string]*SecretRef `protobuf:"bytes,90,rep,name=secrets,proto3" json:"secrets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Each override that selects a host replaces variables there, in order.
@@ -2638,6 +2647,13 @@ func (x *Run) GetCommand() []string {
 		return x.Command
 	}
 	return nil
+}
+
+func (x *Run) GetOnce() bool {
+	if x != nil {
+		return x.Once
+	}
+	return false
 }
 
 func (x *Run) GetEnv() map[string]string {
@@ -4592,6 +4608,8 @@ func (x *Stage) GetPriority() Stage_Priority {
 type Goal struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// With run.once: the latest run. Such a goal has no stable release, since no host may start that again.
+	SingleRun *SingleRun `protobuf:"bytes,10600,opt,name=single_run,json=singleRun,proto3" json:"single_run,omitempty"`
 	// Every different goal of a service has a higher epoch than the one before.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Selects the service's members. The rest of the goal applies only to them.
@@ -4687,6 +4705,13 @@ func (x *Goal) GetService() string {
 		return x.Service
 	}
 	return ""
+}
+
+func (x *Goal) GetSingleRun() *SingleRun {
+	if x != nil {
+		return x.SingleRun
+	}
+	return nil
 }
 
 func (x *Goal) GetEpoch() uint64 {
@@ -6818,7 +6843,8 @@ type Commit struct {
 	// Set while it is neither live nor ignored in a service before this one.
 	Awaited *Awaited `protobuf:"bytes,10600,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// When the services before this one last ceased to keep its tree from the hosts.
-	LetThrough *Stamp `protobuf:"bytes,10601,opt,name=let_through,json=letThrough,proto3" json:"let_through,omitempty"`
+	LetThrough *Stamp  `protobuf:"bytes,10601,opt,name=let_through,json=letThrough,proto3" json:"let_through,omitempty"`
+	Waiver     *Waiver `protobuf:"bytes,10602,opt,name=waiver,proto3" json:"waiver,omitempty"`
 	// The ids, or their beginnings, that the Depends-On trailers of its message give.
 	DependsOn []string `protobuf:"bytes,523,rep,name=depends_on,json=dependsOn,proto3" json:"depends_on,omitempty"`
 	// It changes a file under source.in_order.
@@ -7175,6 +7201,13 @@ func (x *Commit) GetAwaited() *Awaited {
 func (x *Commit) GetLetThrough() *Stamp {
 	if x != nil {
 		return x.LetThrough
+	}
+	return nil
+}
+
+func (x *Commit) GetWaiver() *Waiver {
+	if x != nil {
+		return x.Waiver
 	}
 	return nil
 }
@@ -8006,7 +8039,8 @@ var File_fleet_proto protoreflect.FileDescriptor
 
 const file_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\vfleet.proto\x12\ffleetwave.v1\x1a\vafter.proto\x1a\x11commitstate.proto\x1a\ftryout.proto\x1a\fshards.proto\"P\n" +
+	"\vfleet.proto\x12\ffleetwave.v1\x1a\n" +
+	"once.proto\x1a\vafter.proto\x1a\x11commitstate.proto\x1a\ftryout.proto\x1a\fshards.proto\"P\n" +
 	"\x06Signed\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x14\n" +
@@ -8168,9 +8202,10 @@ const file_fleet_proto_rawDesc = "" +
 	"\tdashboard\x18\x05 \x01(\tR\tdashboard\x12\x1d\n" +
 	"\n" +
 	"auto_merge\x18\x06 \x01(\tR\tautoMerge\x12$\n" +
-	"\x0ecalls_per_hour\x18\a \x01(\rR\fcallsPerHour\"\xd9\v\n" +
+	"\x0ecalls_per_hour\x18\a \x01(\rR\fcallsPerHour\"\xee\v\n" +
 	"\x03Run\x12\x18\n" +
-	"\acommand\x18\x01 \x03(\tR\acommand\x12,\n" +
+	"\acommand\x18\x01 \x03(\tR\acommand\x12\x13\n" +
+	"\x04once\x18\xe8R \x01(\bR\x04once\x12,\n" +
 	"\x03env\x18\x02 \x03(\v2\x1a.fleetwave.v1.Run.EnvEntryR\x03env\x128\n" +
 	"\asecrets\x18Z \x03(\v2\x1e.fleetwave.v1.Run.SecretsEntryR\asecrets\x124\n" +
 	"\toverrides\x18[ \x03(\v2\x16.fleetwave.v1.OverrideR\toverrides\x12-\n" +
@@ -8442,9 +8477,12 @@ const file_fleet_proto_rawDesc = "" +
 	"\x14PRIORITY_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11PRIORITY_ROLLBACK\x10\x01\x12\x11\n" +
 	"\rPRIORITY_NEXT\x10\x02\x12\x12\n" +
-	"\x0ePRIORITY_SPARE\x10\x03\"\xec\t\n" +
+	"\x0ePRIORITY_SPARE\x10\x03\"\xa5\n" +
+	"\n" +
 	"\x04Goal\x12\x18\n" +
-	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x127\n" +
+	"\n" +
+	"single_run\x18\xe8R \x01(\v2\x17.fleetwave.v1.SingleRunR\tsingleRun\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12,\n" +
 	"\x05hosts\x18\x03 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12:\n" +
 	"\vassignments\x18\x06 \x03(\v2\x18.fleetwave.v1.AssignmentR\vassignments\x12-\n" +
@@ -8673,7 +8711,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\rcontrol_build\x18\f \x01(\tB\x02\x18\x01R\fcontrolBuild\x12'\n" +
 	"\rafter_control\x18\r \x01(\bB\x02\x18\x01R\fafterControl\x12&\n" +
 	"\x0econflicts_with\x18\x88\x04 \x03(\tR\rconflictsWith\x12\x19\n" +
-	"\aoverdue\x18\xd0A \x01(\bR\aoverdue\"\xde\x11\n" +
+	"\aoverdue\x18\xd0A \x01(\bR\aoverdue\"\x8d\x12\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -8721,7 +8759,8 @@ const file_fleet_proto_rawDesc = "" +
 	"hold_order\x18\x8a\x04 \x01(\v2\x17.fleetwave.v1.HoldOrderR\tholdOrder\x120\n" +
 	"\aawaited\x18\xe8R \x01(\v2\x15.fleetwave.v1.AwaitedR\aawaited\x125\n" +
 	"\vlet_through\x18\xe9R \x01(\v2\x13.fleetwave.v1.StampR\n" +
-	"letThrough\x12\x1e\n" +
+	"letThrough\x12-\n" +
+	"\x06waiver\x18\xeaR \x01(\v2\x14.fleetwave.v1.WaiverR\x06waiver\x12\x1e\n" +
 	"\n" +
 	"depends_on\x18\x8b\x04 \x03(\tR\tdependsOn\x12\x1a\n" +
 	"\bin_order\x18\x8c\x04 \x01(\bR\ainOrder\x12\x1b\n" +
@@ -8856,7 +8895,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_SUCCEEDED\x10\x01\x12\x17\n" +
-	"\x13OUTCOME_ROLLED_BACK\x10\x02*\xc0\x01\n" +
+	"\x13OUTCOME_ROLLED_BACK\x10\x02*\xef\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCAUSE_VERDICT\x10\x01\x12\x12\n" +
@@ -8866,7 +8905,9 @@ const file_fleet_proto_rawDesc = "" +
 	"\rCAUSE_ABORTED\x10\x05\x12\x11\n" +
 	"\rCAUSE_STALLED\x10\x06\x12\x12\n" +
 	"\x0eCAUSE_INCIDENT\x10\a\x12\x16\n" +
-	"\x11CAUSE_UNCONFIRMED\x10\xd8\x04B$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\x11CAUSE_UNCONFIRMED\x10\xd8\x04\x12\x15\n" +
+	"\x10CAUSE_RUN_FAILED\x10\xe8R\x12\x16\n" +
+	"\x11CAUSE_RUN_UNKNOWN\x10\xe9RB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_fleet_proto_rawDescOnce sync.Once
@@ -8978,10 +9019,12 @@ var file_fleet_proto_goTypes = []any{
 	(*HostDrain)(nil),       // 92: fleetwave.v1.HostDrain
 	(*TryPolicy)(nil),       // 93: fleetwave.v1.TryPolicy
 	(*Advertise)(nil),       // 94: fleetwave.v1.Advertise
-	(*Deferral)(nil),        // 95: fleetwave.v1.Deferral
-	(*Tryout)(nil),          // 96: fleetwave.v1.Tryout
-	(*Awaited)(nil),         // 97: fleetwave.v1.Awaited
-	(*CommitState)(nil),     // 98: fleetwave.v1.CommitState
+	(*SingleRun)(nil),       // 95: fleetwave.v1.SingleRun
+	(*Deferral)(nil),        // 96: fleetwave.v1.Deferral
+	(*Tryout)(nil),          // 97: fleetwave.v1.Tryout
+	(*Awaited)(nil),         // 98: fleetwave.v1.Awaited
+	(*Waiver)(nil),          // 99: fleetwave.v1.Waiver
+	(*CommitState)(nil),     // 100: fleetwave.v1.CommitState
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,   // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
@@ -9055,99 +9098,101 @@ var file_fleet_proto_depIdxs = []int32{
 	11,  // 68: fleetwave.v1.Build.readiness:type_name -> fleetwave.v1.Build.Readiness
 	34,  // 69: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
 	12,  // 70: fleetwave.v1.Stage.priority:type_name -> fleetwave.v1.Stage.Priority
-	40,  // 71: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	56,  // 72: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	52,  // 73: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	52,  // 74: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	90,  // 75: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	53,  // 76: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	34,  // 77: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
-	48,  // 78: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	55,  // 79: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
-	42,  // 80: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
-	95,  // 81: fleetwave.v1.Goal.deferral:type_name -> fleetwave.v1.Deferral
-	52,  // 82: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	52,  // 83: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	53,  // 84: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	57,  // 85: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	52,  // 86: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	52,  // 87: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	52,  // 88: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	52,  // 89: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	42,  // 90: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	19,  // 91: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	61,  // 92: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	62,  // 93: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	67,  // 94: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	60,  // 95: fleetwave.v1.Rollout.host_notes:type_name -> fleetwave.v1.HostNotes
-	19,  // 96: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	19,  // 97: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,   // 98: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,   // 99: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	19,  // 100: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	19,  // 101: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	66,  // 102: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	13,  // 103: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
-	19,  // 104: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
-	19,  // 105: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
-	59,  // 106: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	47,  // 107: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	71,  // 108: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	71,  // 109: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	63,  // 110: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
-	65,  // 111: fleetwave.v1.Notification.pin:type_name -> fleetwave.v1.PinStatus
-	96,  // 112: fleetwave.v1.Notification.tryout:type_name -> fleetwave.v1.Tryout
-	19,  // 113: fleetwave.v1.PinStatus.since:type_name -> fleetwave.v1.Stamp
-	19,  // 114: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	19,  // 115: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	19,  // 116: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	69,  // 117: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
-	14,  // 118: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
-	19,  // 119: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
-	19,  // 120: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	19,  // 121: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	19,  // 122: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	68,  // 123: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	70,  // 124: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
-	71,  // 125: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	19,  // 126: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	47,  // 127: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	73,  // 128: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
-	75,  // 129: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
-	76,  // 130: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
-	97,  // 131: fleetwave.v1.Commit.awaited:type_name -> fleetwave.v1.Awaited
-	19,  // 132: fleetwave.v1.Commit.let_through:type_name -> fleetwave.v1.Stamp
-	70,  // 133: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
-	19,  // 134: fleetwave.v1.Commit.probe_excused:type_name -> fleetwave.v1.Stamp
-	98,  // 135: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
-	19,  // 136: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
-	19,  // 137: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
-	19,  // 138: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
-	74,  // 139: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
-	74,  // 140: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
-	74,  // 141: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
-	91,  // 142: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
-	91,  // 143: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
-	19,  // 144: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
-	19,  // 145: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
-	19,  // 146: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
-	15,  // 147: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
-	16,  // 148: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
-	17,  // 149: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
-	19,  // 150: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
-	0,   // 151: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	38,  // 152: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	35,  // 153: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	38,  // 154: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	41,  // 155: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	43,  // 156: fleetwave.v1.Policy.MaxUnavailablePerEntry.value:type_name -> fleetwave.v1.Amount
-	72,  // 157: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
-	10,  // 158: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	159, // [159:159] is the sub-list for method output_type
-	159, // [159:159] is the sub-list for method input_type
-	159, // [159:159] is the sub-list for extension type_name
-	159, // [159:159] is the sub-list for extension extendee
-	0,   // [0:159] is the sub-list for field type_name
+	95,  // 71: fleetwave.v1.Goal.single_run:type_name -> fleetwave.v1.SingleRun
+	40,  // 72: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	56,  // 73: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	52,  // 74: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	52,  // 75: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	90,  // 76: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	53,  // 77: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	34,  // 78: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
+	48,  // 79: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	55,  // 80: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
+	42,  // 81: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
+	96,  // 82: fleetwave.v1.Goal.deferral:type_name -> fleetwave.v1.Deferral
+	52,  // 83: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	52,  // 84: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	53,  // 85: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	57,  // 86: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	52,  // 87: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	52,  // 88: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	52,  // 89: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	52,  // 90: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	42,  // 91: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	19,  // 92: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	61,  // 93: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	62,  // 94: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	67,  // 95: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	60,  // 96: fleetwave.v1.Rollout.host_notes:type_name -> fleetwave.v1.HostNotes
+	19,  // 97: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	19,  // 98: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,   // 99: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,   // 100: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	19,  // 101: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	19,  // 102: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	66,  // 103: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	13,  // 104: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
+	19,  // 105: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
+	19,  // 106: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
+	59,  // 107: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	47,  // 108: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	71,  // 109: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	71,  // 110: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	63,  // 111: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
+	65,  // 112: fleetwave.v1.Notification.pin:type_name -> fleetwave.v1.PinStatus
+	97,  // 113: fleetwave.v1.Notification.tryout:type_name -> fleetwave.v1.Tryout
+	19,  // 114: fleetwave.v1.PinStatus.since:type_name -> fleetwave.v1.Stamp
+	19,  // 115: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	19,  // 116: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	19,  // 117: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	69,  // 118: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
+	14,  // 119: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
+	19,  // 120: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	19,  // 121: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	19,  // 122: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	19,  // 123: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	68,  // 124: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	70,  // 125: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	71,  // 126: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	19,  // 127: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	47,  // 128: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	73,  // 129: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
+	75,  // 130: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
+	76,  // 131: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
+	98,  // 132: fleetwave.v1.Commit.awaited:type_name -> fleetwave.v1.Awaited
+	19,  // 133: fleetwave.v1.Commit.let_through:type_name -> fleetwave.v1.Stamp
+	99,  // 134: fleetwave.v1.Commit.waiver:type_name -> fleetwave.v1.Waiver
+	70,  // 135: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
+	19,  // 136: fleetwave.v1.Commit.probe_excused:type_name -> fleetwave.v1.Stamp
+	100, // 137: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
+	19,  // 138: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
+	19,  // 139: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
+	19,  // 140: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
+	74,  // 141: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
+	74,  // 142: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
+	74,  // 143: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
+	91,  // 144: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
+	91,  // 145: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
+	19,  // 146: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
+	19,  // 147: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
+	19,  // 148: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
+	15,  // 149: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
+	16,  // 150: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
+	17,  // 151: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
+	19,  // 152: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
+	0,   // 153: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	38,  // 154: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	35,  // 155: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	38,  // 156: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	41,  // 157: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	43,  // 158: fleetwave.v1.Policy.MaxUnavailablePerEntry.value:type_name -> fleetwave.v1.Amount
+	72,  // 159: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
+	10,  // 160: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	161, // [161:161] is the sub-list for method output_type
+	161, // [161:161] is the sub-list for method input_type
+	161, // [161:161] is the sub-list for extension type_name
+	161, // [161:161] is the sub-list for extension extendee
+	0,   // [0:161] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -9155,6 +9200,7 @@ func file_fleet_proto_init() {
 	if File_fleet_proto != nil {
 		return
 	}
+	file_once_proto_init()
 	file_after_proto_init()
 	file_commitstate_proto_init()
 	file_tryout_proto_init()

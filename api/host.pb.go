@@ -1785,6 +1785,8 @@ type Program struct {
 	ReadyNs        int64 `protobuf:"varint,9,opt,name=ready_ns,json=readyNs,proto3" json:"ready_ns,omitempty"`
 	FaultNs        int64 `protobuf:"varint,10,opt,name=fault_ns,json=faultNs,proto3" json:"fault_ns,omitempty"`
 	Pid            int32 `protobuf:"varint,11,opt,name=pid,proto3" json:"pid,omitempty"`
+	// With run.once: it has exited with 0, which is no fault.
+	Done bool `protobuf:"varint,10600,opt,name=done,proto3" json:"done,omitempty"`
 	// With FAULT_HOST: the build's own code had begun to run, so it may have caused what looks like the host's trouble.
 	Ran bool `protobuf:"varint,20,opt,name=ran,proto3" json:"ran,omitempty"`
 	// Its permit has run out while it was being prepared or, with the inherit front, before it was ready. It goes on once it is given another.
@@ -1930,6 +1932,13 @@ func (x *Program) GetPid() int32 {
 		return x.Pid
 	}
 	return 0
+}
+
+func (x *Program) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
 }
 
 func (x *Program) GetRan() bool {
@@ -2228,6 +2237,8 @@ type Record struct {
 	Rollout string                 `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	Started bool                   `protobuf:"varint,2,opt,name=started,proto3" json:"started,omitempty"`
 	Failed  bool                   `protobuf:"varint,8,opt,name=failed,proto3" json:"failed,omitempty"`
+	// With run.once: its program has exited with 0.
+	Done bool `protobuf:"varint,10600,opt,name=done,proto3" json:"done,omitempty"`
 	// Failures since it last ran well for some minutes.
 	Strikes     uint32 `protobuf:"varint,3,opt,name=strikes,proto3" json:"strikes,omitempty"`
 	GaveUp      bool   `protobuf:"varint,4,opt,name=gave_up,json=gaveUp,proto3" json:"gave_up,omitempty"`
@@ -2308,6 +2319,13 @@ func (x *Record) GetStarted() bool {
 func (x *Record) GetFailed() bool {
 	if x != nil {
 		return x.Failed
+	}
+	return false
+}
+
+func (x *Record) GetDone() bool {
+	if x != nil {
+		return x.Done
 	}
 	return false
 }
@@ -2559,7 +2577,7 @@ const file_host_proto_rawDesc = "" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x121\n" +
 	"\x05total\x18\x03 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x05total\x123\n" +
 	"\x06recent\x18\x04 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x06recent\x12\x1a\n" +
-	"\bcontents\x18\x05 \x01(\tR\bcontents\"\xcf\t\n" +
+	"\bcontents\x18\x05 \x01(\tR\bcontents\"\xe4\t\n" +
 	"\aProgram\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x121\n" +
@@ -2573,7 +2591,8 @@ const file_host_proto_rawDesc = "" +
 	"\bready_ns\x18\t \x01(\x03R\areadyNs\x12\x19\n" +
 	"\bfault_ns\x18\n" +
 	" \x01(\x03R\afaultNs\x12\x10\n" +
-	"\x03pid\x18\v \x01(\x05R\x03pid\x12\x10\n" +
+	"\x03pid\x18\v \x01(\x05R\x03pid\x12\x13\n" +
+	"\x04done\x18\xe8R \x01(\bR\x04done\x12\x10\n" +
 	"\x03ran\x18\x14 \x01(\bR\x03ran\x12#\n" +
 	"\rawaits_permit\x18\x15 \x01(\bR\fawaitsPermit\x12\x1c\n" +
 	"\tunchecked\x18\x16 \x01(\bR\tunchecked\x12#\n" +
@@ -2624,11 +2643,12 @@ const file_host_proto_rawDesc = "" +
 	"FormerHome\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
-	"\x06unseen\x18\x03 \x01(\bR\x06unseen\"\xbe\x05\n" +
+	"\x06unseen\x18\x03 \x01(\bR\x06unseen\"\xd3\x05\n" +
 	"\x06Record\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\bR\astarted\x12\x16\n" +
-	"\x06failed\x18\b \x01(\bR\x06failed\x12\x18\n" +
+	"\x06failed\x18\b \x01(\bR\x06failed\x12\x13\n" +
+	"\x04done\x18\xe8R \x01(\bR\x04done\x12\x18\n" +
 	"\astrikes\x18\x03 \x01(\rR\astrikes\x12\x17\n" +
 	"\agave_up\x18\x04 \x01(\bR\x06gaveUp\x12!\n" +
 	"\flast_failure\x18\x05 \x01(\tR\vlastFailure\x12\x1d\n" +

@@ -68,6 +68,11 @@ const (
 	Fact_KIND_PREPARING Fact_Kind = 18
 	// The host has nothing healthy and cannot fetch its build. This release is its last good one, and the goal does not name it.
 	Fact_KIND_LEFT_BEHIND Fact_Kind = 19
+	// With run.once. The subject is a rollout, a colon and a ticket: the host is ready to run the program, if it is permitted to.
+	Fact_KIND_OFFERS_RUN Fact_Kind = 10600
+	// The subject is a rollout: its program has exited with 0, or the host cannot tell what became of it. See also KIND_FAILED.
+	Fact_KIND_RUN_DONE Fact_Kind = 10601
+	Fact_KIND_RUN_LOST Fact_Kind = 10602
 	// There is no subject. A program has the traffic, and the host cannot tell whether it is healthy.
 	Fact_KIND_UNCHECKED Fact_Kind = 20
 	// There is no subject. In the last day, a program was killed here because it had not exited by the end of its drain.
@@ -119,6 +124,9 @@ var (
 		17:    "KIND_WENT_DOWN_TWICE",
 		18:    "KIND_PREPARING",
 		19:    "KIND_LEFT_BEHIND",
+		10600: "KIND_OFFERS_RUN",
+		10601: "KIND_RUN_DONE",
+		10602: "KIND_RUN_LOST",
 		20:    "KIND_UNCHECKED",
 		620:   "KIND_KILLED",
 		621:   "KIND_AWAITS_EXIT",
@@ -155,6 +163,9 @@ var (
 		"KIND_WENT_DOWN_TWICE":      17,
 		"KIND_PREPARING":            18,
 		"KIND_LEFT_BEHIND":          19,
+		"KIND_OFFERS_RUN":           10600,
+		"KIND_RUN_DONE":             10601,
+		"KIND_RUN_LOST":             10602,
 		"KIND_UNCHECKED":            20,
 		"KIND_KILLED":               620,
 		"KIND_AWAITS_EXIT":          621,
@@ -853,6 +864,8 @@ type Grant struct {
 	// The Merkle root of the hosts' nonces.
 	Root    []byte        `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	Allowed []*Activation `protobuf:"bytes,2,rep,name=allowed,proto3" json:"allowed,omitempty"`
+	// Those of releases with run.once, which need a ticket too. An agent that knows nothing of tickets does not see these.
+	AllowedOnce []*Activation `protobuf:"bytes,10600,rep,name=allowed_once,json=allowedOnce,proto3" json:"allowed_once,omitempty"`
 	// The services for which an activation is held back only because the goal is about to change.
 	Changing []string `protobuf:"bytes,3,rep,name=changing,proto3" json:"changing,omitempty"`
 	// The activations that are held back because a change that is not yet committed takes their release away.
@@ -909,6 +922,13 @@ func (x *Grant) GetRoot() []byte {
 func (x *Grant) GetAllowed() []*Activation {
 	if x != nil {
 		return x.Allowed
+	}
+	return nil
+}
+
+func (x *Grant) GetAllowedOnce() []*Activation {
+	if x != nil {
+		return x.AllowedOnce
 	}
 	return nil
 }
@@ -2604,11 +2624,11 @@ const file_link_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05facts\x18\x03 \x03(\v2\x12.fleetwave.v1.FactR\x05facts\x12\x18\n" +
 	"\atrouble\x18\x04 \x01(\tR\atrouble\x12(\n" +
-	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\xd9\x06\n" +
+	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\x97\a\n" +
 	"\x04Fact\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.fleetwave.v1.Fact.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\xf3\x05\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\xb1\x06\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2631,7 +2651,10 @@ const file_link_proto_rawDesc = "" +
 	"\x10KIND_FAILS_ALONE\x10\x10\x1a\x02\b\x01\x12\x18\n" +
 	"\x14KIND_WENT_DOWN_TWICE\x10\x11\x12\x12\n" +
 	"\x0eKIND_PREPARING\x10\x12\x12\x14\n" +
-	"\x10KIND_LEFT_BEHIND\x10\x13\x12\x12\n" +
+	"\x10KIND_LEFT_BEHIND\x10\x13\x12\x14\n" +
+	"\x0fKIND_OFFERS_RUN\x10\xe8R\x12\x12\n" +
+	"\rKIND_RUN_DONE\x10\xe9R\x12\x12\n" +
+	"\rKIND_RUN_LOST\x10\xeaR\x12\x12\n" +
 	"\x0eKIND_UNCHECKED\x10\x14\x12\x10\n" +
 	"\vKIND_KILLED\x10\xec\x04\x12\x15\n" +
 	"\x10KIND_AWAITS_EXIT\x10\xed\x04\x12\x12\n" +
@@ -2659,10 +2682,11 @@ const file_link_proto_rawDesc = "" +
 	"\x05group\x18\x05 \x01(\tR\x05group\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bextended\x18\x04 \x01(\bR\bextended\x12\x13\n" +
-	"\x04long\x18\x80\x05 \x01(\bR\x04long\"\x94\x03\n" +
+	"\x04long\x18\x80\x05 \x01(\bR\x04long\"\xd2\x03\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x122\n" +
-	"\aallowed\x18\x02 \x03(\v2\x18.fleetwave.v1.ActivationR\aallowed\x12\x1a\n" +
+	"\aallowed\x18\x02 \x03(\v2\x18.fleetwave.v1.ActivationR\aallowed\x12<\n" +
+	"\fallowed_once\x18\xe8R \x03(\v2\x18.fleetwave.v1.ActivationR\vallowedOnce\x12\x1a\n" +
 	"\bchanging\x18\x03 \x03(\tR\bchanging\x124\n" +
 	"\brevoking\x18\x04 \x03(\v2\x18.fleetwave.v1.ActivationR\brevoking\x12%\n" +
 	"\flast_healthy\x18\x05 \x03(\tB\x02\x18\x01R\vlastHealthy\x12?\n" +
@@ -2900,47 +2924,48 @@ var file_link_proto_depIdxs = []int32{
 	8,  // 17: fleetwave.v1.Ask.activation:type_name -> fleetwave.v1.Activation
 	8,  // 18: fleetwave.v1.Ask.stand_in:type_name -> fleetwave.v1.Activation
 	8,  // 19: fleetwave.v1.Grant.allowed:type_name -> fleetwave.v1.Activation
-	8,  // 20: fleetwave.v1.Grant.revoking:type_name -> fleetwave.v1.Activation
-	12, // 21: fleetwave.v1.Grant.out_of_turn:type_name -> fleetwave.v1.HostOfService
-	11, // 22: fleetwave.v1.Grant.starts_elsewhere:type_name -> fleetwave.v1.StartsElsewhere
-	10, // 23: fleetwave.v1.Grant.witnesses:type_name -> fleetwave.v1.Witnesses
-	36, // 24: fleetwave.v1.Permit.grant:type_name -> fleetwave.v1.Signed
-	17, // 25: fleetwave.v1.ToLeader.greeting:type_name -> fleetwave.v1.Greeting
-	19, // 26: fleetwave.v1.ToLeader.summary:type_name -> fleetwave.v1.Summary
-	25, // 27: fleetwave.v1.ToLeader.asks:type_name -> fleetwave.v1.AskBatch
-	27, // 28: fleetwave.v1.ToLeader.proofs:type_name -> fleetwave.v1.ProofBatch
-	30, // 29: fleetwave.v1.ToLeader.inventory:type_name -> fleetwave.v1.Inventory
-	36, // 30: fleetwave.v1.Greeting.member_list:type_name -> fleetwave.v1.Signed
-	36, // 31: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
-	39, // 32: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
-	36, // 33: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
-	36, // 34: fleetwave.v1.FromLeader.dismissals:type_name -> fleetwave.v1.Signed
-	26, // 35: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
-	14, // 36: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
-	40, // 37: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
-	28, // 38: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
-	31, // 39: fleetwave.v1.FromLeader.packed_racks:type_name -> fleetwave.v1.FromLeader.PackedRacksEntry
-	23, // 40: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
-	20, // 41: fleetwave.v1.Summary.traffic:type_name -> fleetwave.v1.TrafficSums
-	21, // 42: fleetwave.v1.TrafficSums.sums:type_name -> fleetwave.v1.TrafficSum
-	22, // 43: fleetwave.v1.TrafficSum.candidate:type_name -> fleetwave.v1.TrafficArm
-	22, // 44: fleetwave.v1.TrafficSum.control:type_name -> fleetwave.v1.TrafficArm
-	24, // 45: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
-	32, // 46: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
-	38, // 47: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
-	6,  // 48: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
-	8,  // 49: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
-	36, // 50: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
-	29, // 51: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
-	33, // 52: fleetwave.v1.Catalogue.hosts:type_name -> fleetwave.v1.Catalogue.HostsEntry
-	41, // 53: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
-	42, // 54: fleetwave.v1.Inventory.forgotten:type_name -> fleetwave.v1.Build
-	43, // 55: fleetwave.v1.Catalogue.HostsEntry.value:type_name -> fleetwave.v1.Selector
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	8,  // 20: fleetwave.v1.Grant.allowed_once:type_name -> fleetwave.v1.Activation
+	8,  // 21: fleetwave.v1.Grant.revoking:type_name -> fleetwave.v1.Activation
+	12, // 22: fleetwave.v1.Grant.out_of_turn:type_name -> fleetwave.v1.HostOfService
+	11, // 23: fleetwave.v1.Grant.starts_elsewhere:type_name -> fleetwave.v1.StartsElsewhere
+	10, // 24: fleetwave.v1.Grant.witnesses:type_name -> fleetwave.v1.Witnesses
+	36, // 25: fleetwave.v1.Permit.grant:type_name -> fleetwave.v1.Signed
+	17, // 26: fleetwave.v1.ToLeader.greeting:type_name -> fleetwave.v1.Greeting
+	19, // 27: fleetwave.v1.ToLeader.summary:type_name -> fleetwave.v1.Summary
+	25, // 28: fleetwave.v1.ToLeader.asks:type_name -> fleetwave.v1.AskBatch
+	27, // 29: fleetwave.v1.ToLeader.proofs:type_name -> fleetwave.v1.ProofBatch
+	30, // 30: fleetwave.v1.ToLeader.inventory:type_name -> fleetwave.v1.Inventory
+	36, // 31: fleetwave.v1.Greeting.member_list:type_name -> fleetwave.v1.Signed
+	36, // 32: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
+	39, // 33: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
+	36, // 34: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
+	36, // 35: fleetwave.v1.FromLeader.dismissals:type_name -> fleetwave.v1.Signed
+	26, // 36: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
+	14, // 37: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
+	40, // 38: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
+	28, // 39: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
+	31, // 40: fleetwave.v1.FromLeader.packed_racks:type_name -> fleetwave.v1.FromLeader.PackedRacksEntry
+	23, // 41: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
+	20, // 42: fleetwave.v1.Summary.traffic:type_name -> fleetwave.v1.TrafficSums
+	21, // 43: fleetwave.v1.TrafficSums.sums:type_name -> fleetwave.v1.TrafficSum
+	22, // 44: fleetwave.v1.TrafficSum.candidate:type_name -> fleetwave.v1.TrafficArm
+	22, // 45: fleetwave.v1.TrafficSum.control:type_name -> fleetwave.v1.TrafficArm
+	24, // 46: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
+	32, // 47: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
+	38, // 48: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
+	6,  // 49: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
+	8,  // 50: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
+	36, // 51: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
+	29, // 52: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
+	33, // 53: fleetwave.v1.Catalogue.hosts:type_name -> fleetwave.v1.Catalogue.HostsEntry
+	41, // 54: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
+	42, // 55: fleetwave.v1.Inventory.forgotten:type_name -> fleetwave.v1.Build
+	43, // 56: fleetwave.v1.Catalogue.HostsEntry.value:type_name -> fleetwave.v1.Selector
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }

@@ -178,6 +178,8 @@ type Command struct {
 	//	*Command_AcceptTip
 	//	*Command_FollowRollback
 	//	*Command_EndLingering
+	//	*Command_PermitRun
+	//	*Command_Resolve
 	//	*Command_Pin
 	//	*Command_Unpin
 	//	*Command_Try
@@ -862,6 +864,24 @@ func (x *Command) GetEndLingering() *Done {
 	return nil
 }
 
+func (x *Command) GetPermitRun() *SingleRun {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_PermitRun); ok {
+			return x.PermitRun
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetResolve() *ResolveRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Resolve); ok {
+			return x.Resolve
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetPin() *PinRequest {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Pin); ok {
@@ -1494,6 +1514,15 @@ type Command_EndLingering struct {
 	EndLingering *Done `protobuf:"bytes,10601,opt,name=end_lingering,json=endLingering,proto3,oneof"`
 }
 
+type Command_PermitRun struct {
+	// Gives the running rollout's one start to a host's ticket.
+	PermitRun *SingleRun `protobuf:"bytes,10602,opt,name=permit_run,json=permitRun,proto3,oneof"`
+}
+
+type Command_Resolve struct {
+	Resolve *ResolveRequest `protobuf:"bytes,10603,opt,name=resolve,proto3,oneof"`
+}
+
 type Command_Pin struct {
 	Pin *PinRequest `protobuf:"bytes,9800,opt,name=pin,proto3,oneof"`
 }
@@ -1792,6 +1821,10 @@ func (*Command_AcceptTip) isCommand_Kind() {}
 func (*Command_FollowRollback) isCommand_Kind() {}
 
 func (*Command_EndLingering) isCommand_Kind() {}
+
+func (*Command_PermitRun) isCommand_Kind() {}
+
+func (*Command_Resolve) isCommand_Kind() {}
 
 func (*Command_Pin) isCommand_Kind() {}
 
@@ -3794,6 +3827,9 @@ type ServiceRecord struct {
 	// Set from an earlier service's rollback until this one has gone back too.
 	DueRollback *DueRollback `protobuf:"bytes,10601,opt,name=due_rollback,json=dueRollback,proto3" json:"due_rollback,omitempty"`
 	Lingering   *Lingering   `protobuf:"bytes,10602,opt,name=lingering,proto3" json:"lingering,omitempty"`
+	// With run.once: the latest run, and sorted digests of the builds and commits whose runs are done.
+	SingleRun *SingleRun `protobuf:"bytes,10603,opt,name=single_run,json=singleRun,proto3" json:"single_run,omitempty"`
+	DoneRuns  []byte     `protobuf:"bytes,10604,opt,name=done_runs,json=doneRuns,proto3" json:"done_runs,omitempty"`
 	// The settings, and perhaps the build, that the file's start-first was not stated for.
 	Unshared *Release `protobuf:"bytes,8601,opt,name=unshared,proto3" json:"unshared,omitempty"`
 	Spec     *Service `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
@@ -3983,6 +4019,20 @@ func (x *ServiceRecord) GetDueRollback() *DueRollback {
 func (x *ServiceRecord) GetLingering() *Lingering {
 	if x != nil {
 		return x.Lingering
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetSingleRun() *SingleRun {
+	if x != nil {
+		return x.SingleRun
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetDoneRuns() []byte {
+	if x != nil {
+		return x.DoneRuns
 	}
 	return nil
 }
@@ -6676,7 +6726,8 @@ var File_log_proto protoreflect.FileDescriptor
 
 const file_log_proto_rawDesc = "" +
 	"\n" +
-	"\tlog.proto\x12\ffleetwave.v1\x1a\vafter.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\rcontrol.proto\x1a\vfleet.proto\x1a\rfreezes.proto\x1a\freport.proto\x1a\x0fvariables.proto\x1a\ftryout.proto\x1a\rrestart.proto\"\xbc2\n" +
+	"\tlog.proto\x12\ffleetwave.v1\x1a\n" +
+	"once.proto\x1a\vafter.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\rcontrol.proto\x1a\vfleet.proto\x1a\rfreezes.proto\x1a\freport.proto\x1a\x0fvariables.proto\x1a\ftryout.proto\x1a\rrestart.proto\"\xb23\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12 \n" +
@@ -6763,7 +6814,10 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"accept_tip\x18\x98C \x01(\v2\x19.fleetwave.v1.CommitOrderH\x00R\tacceptTip\x12>\n" +
 	"\x0ffollow_rollback\x18\xe8R \x01(\v2\x12.fleetwave.v1.DoneH\x00R\x0efollowRollback\x12:\n" +
-	"\rend_lingering\x18\xe9R \x01(\v2\x12.fleetwave.v1.DoneH\x00R\fendLingering\x12-\n" +
+	"\rend_lingering\x18\xe9R \x01(\v2\x12.fleetwave.v1.DoneH\x00R\fendLingering\x129\n" +
+	"\n" +
+	"permit_run\x18\xeaR \x01(\v2\x17.fleetwave.v1.SingleRunH\x00R\tpermitRun\x129\n" +
+	"\aresolve\x18\xebR \x01(\v2\x1c.fleetwave.v1.ResolveRequestH\x00R\aresolve\x12-\n" +
 	"\x03pin\x18\xc8L \x01(\v2\x18.fleetwave.v1.PinRequestH\x00R\x03pin\x123\n" +
 	"\x05unpin\x18\xc9L \x01(\v2\x1a.fleetwave.v1.UnpinRequestH\x00R\x05unpin\x12-\n" +
 	"\x03try\x18\xbdP \x01(\v2\x18.fleetwave.v1.TryRequestH\x00R\x03try\x12B\n" +
@@ -7026,12 +7080,15 @@ const file_log_proto_rawDesc = "" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
 	"fromBackup\x12?\n" +
 	"\rfleet_freezes\x18\xa0Q \x03(\v2\x19.fleetwave.v1.FleetFreezeR\ffleetFreezes\x12$\n" +
-	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xd7\x1c\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xae\x1d\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12\x1d\n" +
 	"\tfollowers\x18\xe8R \x03(\tR\tfollowers\x12=\n" +
 	"\fdue_rollback\x18\xe9R \x01(\v2\x19.fleetwave.v1.DueRollbackR\vdueRollback\x126\n" +
-	"\tlingering\x18\xeaR \x01(\v2\x17.fleetwave.v1.LingeringR\tlingering\x122\n" +
+	"\tlingering\x18\xeaR \x01(\v2\x17.fleetwave.v1.LingeringR\tlingering\x127\n" +
+	"\n" +
+	"single_run\x18\xebR \x01(\v2\x17.fleetwave.v1.SingleRunR\tsingleRun\x12\x1c\n" +
+	"\tdone_runs\x18\xecR \x01(\fR\bdoneRuns\x122\n" +
 	"\bunshared\x18\x99C \x01(\v2\x15.fleetwave.v1.ReleaseR\bunshared\x12)\n" +
 	"\x04spec\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\x04spec\x12&\n" +
 	"\x04goal\x18\x02 \x01(\v2\x12.fleetwave.v1.GoalR\x04goal\x12#\n" +
@@ -7382,52 +7439,54 @@ var file_log_proto_goTypes = []any{
 	(*RebuildRequest)(nil),          // 75: fleetwave.v1.RebuildRequest
 	(*CommitOrder)(nil),             // 76: fleetwave.v1.CommitOrder
 	(*Done)(nil),                    // 77: fleetwave.v1.Done
-	(*PinRequest)(nil),              // 78: fleetwave.v1.PinRequest
-	(*UnpinRequest)(nil),            // 79: fleetwave.v1.UnpinRequest
-	(*TryRequest)(nil),              // 80: fleetwave.v1.TryRequest
-	(*TryoutReport)(nil),            // 81: fleetwave.v1.TryoutReport
-	(*HotfixRequest)(nil),           // 82: fleetwave.v1.HotfixRequest
-	(*HotfixReport)(nil),            // 83: fleetwave.v1.HotfixReport
-	(*SetVariablesRequest)(nil),     // 84: fleetwave.v1.SetVariablesRequest
-	(*FreezeFleetRequest)(nil),      // 85: fleetwave.v1.FreezeFleetRequest
-	(*ThawFleetRequest)(nil),        // 86: fleetwave.v1.ThawFleetRequest
-	(*PublishRequest)(nil),          // 87: fleetwave.v1.PublishRequest
-	(*FinishRevertRequest)(nil),     // 88: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 89: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 90: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 91: fleetwave.v1.SteerRequest
-	(*RestartRequest)(nil),          // 92: fleetwave.v1.RestartRequest
-	(*BeginRestart)(nil),            // 93: fleetwave.v1.BeginRestart
-	(*LiftBarRequest)(nil),          // 94: fleetwave.v1.LiftBarRequest
-	(*ChangeTurns)(nil),             // 95: fleetwave.v1.ChangeTurns
-	(*HostNotes)(nil),               // 96: fleetwave.v1.HostNotes
-	(*ApproveRequest)(nil),          // 97: fleetwave.v1.ApproveRequest
-	(Role)(0),                       // 98: fleetwave.v1.Role
-	(*Selector)(nil),                // 99: fleetwave.v1.Selector
-	(Cause)(0),                      // 100: fleetwave.v1.Cause
-	(*Run)(nil),                     // 101: fleetwave.v1.Run
-	(*SecretRef)(nil),               // 102: fleetwave.v1.SecretRef
-	(*AuditRecord)(nil),             // 103: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 104: fleetwave.v1.Access
-	(*FleetFreeze)(nil),             // 105: fleetwave.v1.FleetFreeze
-	(*DueRollback)(nil),             // 106: fleetwave.v1.DueRollback
-	(*Lingering)(nil),               // 107: fleetwave.v1.Lingering
-	(*Release)(nil),                 // 108: fleetwave.v1.Release
-	(*Rollout)(nil),                 // 109: fleetwave.v1.Rollout
-	(*Policy)(nil),                  // 110: fleetwave.v1.Policy
-	(*Restart)(nil),                 // 111: fleetwave.v1.Restart
-	(*Commit)(nil),                  // 112: fleetwave.v1.Commit
-	(*CanaryRun)(nil),               // 113: fleetwave.v1.CanaryRun
-	(*Incident)(nil),                // 114: fleetwave.v1.Incident
-	(*Hotfix)(nil),                  // 115: fleetwave.v1.Hotfix
-	(*DeliverySums)(nil),            // 116: fleetwave.v1.DeliverySums
-	(*Tryout)(nil),                  // 117: fleetwave.v1.Tryout
-	(*Proposal)(nil),                // 118: fleetwave.v1.Proposal
-	(*Source)(nil),                  // 119: fleetwave.v1.Source
-	(*PinStatus)(nil),               // 120: fleetwave.v1.PinStatus
-	(*ApplyServiceResponse)(nil),    // 121: fleetwave.v1.ApplyServiceResponse
-	(*OrderTarget)(nil),             // 122: fleetwave.v1.OrderTarget
-	(CanaryRun_Result)(0),           // 123: fleetwave.v1.CanaryRun.Result
+	(*SingleRun)(nil),               // 78: fleetwave.v1.SingleRun
+	(*ResolveRequest)(nil),          // 79: fleetwave.v1.ResolveRequest
+	(*PinRequest)(nil),              // 80: fleetwave.v1.PinRequest
+	(*UnpinRequest)(nil),            // 81: fleetwave.v1.UnpinRequest
+	(*TryRequest)(nil),              // 82: fleetwave.v1.TryRequest
+	(*TryoutReport)(nil),            // 83: fleetwave.v1.TryoutReport
+	(*HotfixRequest)(nil),           // 84: fleetwave.v1.HotfixRequest
+	(*HotfixReport)(nil),            // 85: fleetwave.v1.HotfixReport
+	(*SetVariablesRequest)(nil),     // 86: fleetwave.v1.SetVariablesRequest
+	(*FreezeFleetRequest)(nil),      // 87: fleetwave.v1.FreezeFleetRequest
+	(*ThawFleetRequest)(nil),        // 88: fleetwave.v1.ThawFleetRequest
+	(*PublishRequest)(nil),          // 89: fleetwave.v1.PublishRequest
+	(*FinishRevertRequest)(nil),     // 90: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 91: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 92: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 93: fleetwave.v1.SteerRequest
+	(*RestartRequest)(nil),          // 94: fleetwave.v1.RestartRequest
+	(*BeginRestart)(nil),            // 95: fleetwave.v1.BeginRestart
+	(*LiftBarRequest)(nil),          // 96: fleetwave.v1.LiftBarRequest
+	(*ChangeTurns)(nil),             // 97: fleetwave.v1.ChangeTurns
+	(*HostNotes)(nil),               // 98: fleetwave.v1.HostNotes
+	(*ApproveRequest)(nil),          // 99: fleetwave.v1.ApproveRequest
+	(Role)(0),                       // 100: fleetwave.v1.Role
+	(*Selector)(nil),                // 101: fleetwave.v1.Selector
+	(Cause)(0),                      // 102: fleetwave.v1.Cause
+	(*Run)(nil),                     // 103: fleetwave.v1.Run
+	(*SecretRef)(nil),               // 104: fleetwave.v1.SecretRef
+	(*AuditRecord)(nil),             // 105: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 106: fleetwave.v1.Access
+	(*FleetFreeze)(nil),             // 107: fleetwave.v1.FleetFreeze
+	(*DueRollback)(nil),             // 108: fleetwave.v1.DueRollback
+	(*Lingering)(nil),               // 109: fleetwave.v1.Lingering
+	(*Release)(nil),                 // 110: fleetwave.v1.Release
+	(*Rollout)(nil),                 // 111: fleetwave.v1.Rollout
+	(*Policy)(nil),                  // 112: fleetwave.v1.Policy
+	(*Restart)(nil),                 // 113: fleetwave.v1.Restart
+	(*Commit)(nil),                  // 114: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 115: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 116: fleetwave.v1.Incident
+	(*Hotfix)(nil),                  // 117: fleetwave.v1.Hotfix
+	(*DeliverySums)(nil),            // 118: fleetwave.v1.DeliverySums
+	(*Tryout)(nil),                  // 119: fleetwave.v1.Tryout
+	(*Proposal)(nil),                // 120: fleetwave.v1.Proposal
+	(*Source)(nil),                  // 121: fleetwave.v1.Source
+	(*PinStatus)(nil),               // 122: fleetwave.v1.PinStatus
+	(*ApplyServiceResponse)(nil),    // 123: fleetwave.v1.ApplyServiceResponse
+	(*OrderTarget)(nil),             // 124: fleetwave.v1.OrderTarget
+	(CanaryRun_Result)(0),           // 125: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
 	55,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
@@ -7471,157 +7530,160 @@ var file_log_proto_depIdxs = []int32{
 	76,  // 38: fleetwave.v1.Command.accept_tip:type_name -> fleetwave.v1.CommitOrder
 	77,  // 39: fleetwave.v1.Command.follow_rollback:type_name -> fleetwave.v1.Done
 	77,  // 40: fleetwave.v1.Command.end_lingering:type_name -> fleetwave.v1.Done
-	78,  // 41: fleetwave.v1.Command.pin:type_name -> fleetwave.v1.PinRequest
-	79,  // 42: fleetwave.v1.Command.unpin:type_name -> fleetwave.v1.UnpinRequest
-	80,  // 43: fleetwave.v1.Command.try:type_name -> fleetwave.v1.TryRequest
-	81,  // 44: fleetwave.v1.Command.report_tryout:type_name -> fleetwave.v1.TryoutReport
-	77,  // 45: fleetwave.v1.Command.start_tryout:type_name -> fleetwave.v1.Done
-	82,  // 46: fleetwave.v1.Command.hotfix:type_name -> fleetwave.v1.HotfixRequest
-	83,  // 47: fleetwave.v1.Command.report_hotfix:type_name -> fleetwave.v1.HotfixReport
-	84,  // 48: fleetwave.v1.Command.set_variables:type_name -> fleetwave.v1.SetVariablesRequest
-	85,  // 49: fleetwave.v1.Command.freeze_fleet:type_name -> fleetwave.v1.FreezeFleetRequest
-	86,  // 50: fleetwave.v1.Command.thaw_fleet:type_name -> fleetwave.v1.ThawFleetRequest
-	42,  // 51: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
-	87,  // 52: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
-	14,  // 53: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
-	88,  // 54: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
-	29,  // 55: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
-	89,  // 56: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
-	10,  // 57: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
-	11,  // 58: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
-	12,  // 59: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
-	16,  // 60: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
-	14,  // 61: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	90,  // 62: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	91,  // 63: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	92,  // 64: fleetwave.v1.Command.restart:type_name -> fleetwave.v1.RestartRequest
-	93,  // 65: fleetwave.v1.Command.begin_restart:type_name -> fleetwave.v1.BeginRestart
-	94,  // 66: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	17,  // 67: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
-	18,  // 68: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
-	19,  // 69: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	95,  // 70: fleetwave.v1.Command.change_turns:type_name -> fleetwave.v1.ChangeTurns
-	96,  // 71: fleetwave.v1.Command.note_hosts:type_name -> fleetwave.v1.HostNotes
-	15,  // 72: fleetwave.v1.Command.review_exclusions:type_name -> fleetwave.v1.ReviewExclusions
-	35,  // 73: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
-	57,  // 74: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	97,  // 75: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	32,  // 76: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	77,  // 77: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	77,  // 78: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
-	44,  // 79: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
-	13,  // 80: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
-	57,  // 81: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	59,  // 82: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	4,   // 83: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	57,  // 84: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	98,  // 85: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	55,  // 86: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	99,  // 87: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	48,  // 88: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
-	55,  // 89: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	45,  // 90: fleetwave.v1.OpenWave.baseline:type_name -> fleetwave.v1.Baseline
-	49,  // 91: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	100, // 92: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	50,  // 93: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	51,  // 94: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	18,  // 95: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	52,  // 96: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	55,  // 97: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	55,  // 98: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	101, // 99: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	102, // 100: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,   // 101: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	55,  // 102: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	57,  // 103: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 104: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	59,  // 105: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	24,  // 106: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	39,  // 107: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	103, // 108: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	103, // 109: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	69,  // 110: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	104, // 111: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	7,   // 112: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
-	40,  // 113: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	105, // 114: fleetwave.v1.Snapshot.fleet_freezes:type_name -> fleetwave.v1.FleetFreeze
-	106, // 115: fleetwave.v1.ServiceRecord.due_rollback:type_name -> fleetwave.v1.DueRollback
-	107, // 116: fleetwave.v1.ServiceRecord.lingering:type_name -> fleetwave.v1.Lingering
-	108, // 117: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
-	66,  // 118: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	58,  // 119: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	44,  // 120: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
-	45,  // 121: fleetwave.v1.ServiceRecord.baselines:type_name -> fleetwave.v1.Baseline
-	47,  // 122: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
-	109, // 123: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	110, // 124: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	111, // 125: fleetwave.v1.ServiceRecord.restart:type_name -> fleetwave.v1.Restart
-	72,  // 126: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	38,  // 127: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	112, // 128: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	9,   // 129: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	43,  // 130: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
-	26,  // 131: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
-	27,  // 132: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
-	53,  // 133: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	36,  // 134: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	36,  // 135: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
-	22,  // 136: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	35,  // 137: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	21,  // 138: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	113, // 139: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	20,  // 140: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	114, // 141: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	34,  // 142: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	30,  // 143: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	28,  // 144: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	28,  // 145: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
-	41,  // 146: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	101, // 147: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
-	37,  // 148: fleetwave.v1.ServiceRecord.pins:type_name -> fleetwave.v1.Pin
-	108, // 149: fleetwave.v1.ServiceRecord.deferred_releases:type_name -> fleetwave.v1.Release
-	115, // 150: fleetwave.v1.ServiceRecord.hotfixes:type_name -> fleetwave.v1.Hotfix
-	116, // 151: fleetwave.v1.ServiceRecord.delivery:type_name -> fleetwave.v1.DeliverySums
-	25,  // 152: fleetwave.v1.ServiceRecord.tryouts:type_name -> fleetwave.v1.TryoutRecord
-	117, // 153: fleetwave.v1.TryoutRecord.tryout:type_name -> fleetwave.v1.Tryout
-	80,  // 154: fleetwave.v1.TryoutRecord.order:type_name -> fleetwave.v1.TryRequest
-	24,  // 155: fleetwave.v1.TryoutRecord.track:type_name -> fleetwave.v1.ServiceRecord
-	66,  // 156: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
-	108, // 157: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	118, // 158: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	69,  // 159: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
-	119, // 160: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
-	54,  // 161: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	118, // 162: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	108, // 163: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	31,  // 164: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	108, // 165: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	108, // 166: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	55,  // 167: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	113, // 168: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	114, // 169: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	112, // 170: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
-	112, // 171: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
-	120, // 172: fleetwave.v1.Notice.pin:type_name -> fleetwave.v1.PinStatus
-	117, // 173: fleetwave.v1.Notice.tryout:type_name -> fleetwave.v1.Tryout
-	108, // 174: fleetwave.v1.Pin.release:type_name -> fleetwave.v1.Release
-	55,  // 175: fleetwave.v1.Pin.since:type_name -> fleetwave.v1.Stamp
-	100, // 176: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	55,  // 177: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	121, // 178: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
-	57,  // 179: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
-	122, // 180: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
-	112, // 181: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	55,  // 182: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
-	46,  // 183: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
-	123, // 184: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	113, // 185: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	108, // 186: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	187, // [187:187] is the sub-list for method output_type
-	187, // [187:187] is the sub-list for method input_type
-	187, // [187:187] is the sub-list for extension type_name
-	187, // [187:187] is the sub-list for extension extendee
-	0,   // [0:187] is the sub-list for field type_name
+	78,  // 41: fleetwave.v1.Command.permit_run:type_name -> fleetwave.v1.SingleRun
+	79,  // 42: fleetwave.v1.Command.resolve:type_name -> fleetwave.v1.ResolveRequest
+	80,  // 43: fleetwave.v1.Command.pin:type_name -> fleetwave.v1.PinRequest
+	81,  // 44: fleetwave.v1.Command.unpin:type_name -> fleetwave.v1.UnpinRequest
+	82,  // 45: fleetwave.v1.Command.try:type_name -> fleetwave.v1.TryRequest
+	83,  // 46: fleetwave.v1.Command.report_tryout:type_name -> fleetwave.v1.TryoutReport
+	77,  // 47: fleetwave.v1.Command.start_tryout:type_name -> fleetwave.v1.Done
+	84,  // 48: fleetwave.v1.Command.hotfix:type_name -> fleetwave.v1.HotfixRequest
+	85,  // 49: fleetwave.v1.Command.report_hotfix:type_name -> fleetwave.v1.HotfixReport
+	86,  // 50: fleetwave.v1.Command.set_variables:type_name -> fleetwave.v1.SetVariablesRequest
+	87,  // 51: fleetwave.v1.Command.freeze_fleet:type_name -> fleetwave.v1.FreezeFleetRequest
+	88,  // 52: fleetwave.v1.Command.thaw_fleet:type_name -> fleetwave.v1.ThawFleetRequest
+	42,  // 53: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
+	89,  // 54: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
+	14,  // 55: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
+	90,  // 56: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	29,  // 57: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
+	91,  // 58: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	10,  // 59: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
+	11,  // 60: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
+	12,  // 61: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
+	16,  // 62: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
+	14,  // 63: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
+	92,  // 64: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	93,  // 65: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	94,  // 66: fleetwave.v1.Command.restart:type_name -> fleetwave.v1.RestartRequest
+	95,  // 67: fleetwave.v1.Command.begin_restart:type_name -> fleetwave.v1.BeginRestart
+	96,  // 68: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	17,  // 69: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
+	18,  // 70: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
+	19,  // 71: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
+	97,  // 72: fleetwave.v1.Command.change_turns:type_name -> fleetwave.v1.ChangeTurns
+	98,  // 73: fleetwave.v1.Command.note_hosts:type_name -> fleetwave.v1.HostNotes
+	15,  // 74: fleetwave.v1.Command.review_exclusions:type_name -> fleetwave.v1.ReviewExclusions
+	35,  // 75: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
+	57,  // 76: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	99,  // 77: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	32,  // 78: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	77,  // 79: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	77,  // 80: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
+	44,  // 81: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
+	13,  // 82: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
+	57,  // 83: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	59,  // 84: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,   // 85: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	57,  // 86: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	100, // 87: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	55,  // 88: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	101, // 89: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	48,  // 90: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	55,  // 91: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	45,  // 92: fleetwave.v1.OpenWave.baseline:type_name -> fleetwave.v1.Baseline
+	49,  // 93: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	102, // 94: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	50,  // 95: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	51,  // 96: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	18,  // 97: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	52,  // 98: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	55,  // 99: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	55,  // 100: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	103, // 101: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	104, // 102: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 103: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	55,  // 104: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	57,  // 105: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 106: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	59,  // 107: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	24,  // 108: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	39,  // 109: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	105, // 110: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	105, // 111: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	69,  // 112: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	106, // 113: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	7,   // 114: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
+	40,  // 115: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	107, // 116: fleetwave.v1.Snapshot.fleet_freezes:type_name -> fleetwave.v1.FleetFreeze
+	108, // 117: fleetwave.v1.ServiceRecord.due_rollback:type_name -> fleetwave.v1.DueRollback
+	109, // 118: fleetwave.v1.ServiceRecord.lingering:type_name -> fleetwave.v1.Lingering
+	78,  // 119: fleetwave.v1.ServiceRecord.single_run:type_name -> fleetwave.v1.SingleRun
+	110, // 120: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
+	66,  // 121: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	58,  // 122: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	44,  // 123: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
+	45,  // 124: fleetwave.v1.ServiceRecord.baselines:type_name -> fleetwave.v1.Baseline
+	47,  // 125: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
+	111, // 126: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	112, // 127: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	113, // 128: fleetwave.v1.ServiceRecord.restart:type_name -> fleetwave.v1.Restart
+	72,  // 129: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	38,  // 130: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	114, // 131: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	9,   // 132: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	43,  // 133: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
+	26,  // 134: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
+	27,  // 135: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
+	53,  // 136: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	36,  // 137: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	36,  // 138: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
+	22,  // 139: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	35,  // 140: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	21,  // 141: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	115, // 142: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	20,  // 143: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	116, // 144: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	34,  // 145: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	30,  // 146: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	28,  // 147: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	28,  // 148: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
+	41,  // 149: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	103, // 150: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
+	37,  // 151: fleetwave.v1.ServiceRecord.pins:type_name -> fleetwave.v1.Pin
+	110, // 152: fleetwave.v1.ServiceRecord.deferred_releases:type_name -> fleetwave.v1.Release
+	117, // 153: fleetwave.v1.ServiceRecord.hotfixes:type_name -> fleetwave.v1.Hotfix
+	118, // 154: fleetwave.v1.ServiceRecord.delivery:type_name -> fleetwave.v1.DeliverySums
+	25,  // 155: fleetwave.v1.ServiceRecord.tryouts:type_name -> fleetwave.v1.TryoutRecord
+	119, // 156: fleetwave.v1.TryoutRecord.tryout:type_name -> fleetwave.v1.Tryout
+	82,  // 157: fleetwave.v1.TryoutRecord.order:type_name -> fleetwave.v1.TryRequest
+	24,  // 158: fleetwave.v1.TryoutRecord.track:type_name -> fleetwave.v1.ServiceRecord
+	66,  // 159: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
+	110, // 160: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	120, // 161: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	69,  // 162: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
+	121, // 163: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
+	54,  // 164: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	120, // 165: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	110, // 166: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	31,  // 167: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	110, // 168: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	110, // 169: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	55,  // 170: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	115, // 171: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	116, // 172: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	114, // 173: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
+	114, // 174: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
+	122, // 175: fleetwave.v1.Notice.pin:type_name -> fleetwave.v1.PinStatus
+	119, // 176: fleetwave.v1.Notice.tryout:type_name -> fleetwave.v1.Tryout
+	110, // 177: fleetwave.v1.Pin.release:type_name -> fleetwave.v1.Release
+	55,  // 178: fleetwave.v1.Pin.since:type_name -> fleetwave.v1.Stamp
+	102, // 179: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	55,  // 180: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	123, // 181: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
+	57,  // 182: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
+	124, // 183: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
+	114, // 184: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	55,  // 185: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
+	46,  // 186: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
+	125, // 187: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	115, // 188: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	110, // 189: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	190, // [190:190] is the sub-list for method output_type
+	190, // [190:190] is the sub-list for method input_type
+	190, // [190:190] is the sub-list for extension type_name
+	190, // [190:190] is the sub-list for extension extendee
+	0,   // [0:190] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -7629,6 +7691,7 @@ func file_log_proto_init() {
 	if File_log_proto != nil {
 		return
 	}
+	file_once_proto_init()
 	file_after_proto_init()
 	file_access_proto_init()
 	file_shards_proto_init()
@@ -7682,6 +7745,8 @@ func file_log_proto_init() {
 		(*Command_AcceptTip)(nil),
 		(*Command_FollowRollback)(nil),
 		(*Command_EndLingering)(nil),
+		(*Command_PermitRun)(nil),
+		(*Command_Resolve)(nil),
 		(*Command_Pin)(nil),
 		(*Command_Unpin)(nil),
 		(*Command_Try)(nil),

@@ -80,6 +80,8 @@ const (
 	ControlFindTargetProcedure = "/fleetwave.v1.Control/FindTarget"
 	// ControlPreviewRollbackProcedure is the fully-qualified name of the Control's PreviewRollback RPC.
 	ControlPreviewRollbackProcedure = "/fleetwave.v1.Control/PreviewRollback"
+	// ControlResolveProcedure is the fully-qualified name of the Control's Resolve RPC.
+	ControlResolveProcedure = "/fleetwave.v1.Control/Resolve"
 	// ControlRollbackProcedure is the fully-qualified name of the Control's Rollback RPC.
 	ControlRollbackProcedure = "/fleetwave.v1.Control/Rollback"
 	// ControlLiftBarProcedure is the fully-qualified name of the Control's LiftBar RPC.
@@ -239,6 +241,8 @@ type ControlClient interface {
 	FindTarget(context.Context, *api.FindTargetRequest) (*api.FindTargetResponse, error)
 	// Says all that a rollback would change, in its own service and in those that come after it, and changes nothing.
 	PreviewRollback(context.Context, *api.RollbackRequest) (*api.RollbackPreview, error)
+	// With run.once: says what is to follow a run that has failed or whose outcome is unknown, or a commit that cannot run.
+	Resolve(context.Context, *api.ResolveRequest) (*api.Done, error)
 	// Ends a running rollout, or withdraws a success. Its build is barred if it brought one. If the
 	// running rollout only repeats the last success, it does both, and answers with the success.
 	Rollback(context.Context, *api.RollbackRequest) (*api.Rollout, error)
@@ -437,6 +441,12 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			httpClient,
 			baseURL+ControlPreviewRollbackProcedure,
 			connect.WithSchema(controlMethods.ByName("PreviewRollback")),
+			connect.WithClientOptions(opts...),
+		),
+		resolve: connect.NewClient[api.ResolveRequest, api.Done](
+			httpClient,
+			baseURL+ControlResolveProcedure,
+			connect.WithSchema(controlMethods.ByName("Resolve")),
 			connect.WithClientOptions(opts...),
 		),
 		rollback: connect.NewClient[api.RollbackRequest, api.Rollout](
@@ -731,6 +741,7 @@ type controlClient struct {
 	listRollouts      *connect.Client[api.ListRolloutsRequest, api.ListRolloutsResponse]
 	findTarget        *connect.Client[api.FindTargetRequest, api.FindTargetResponse]
 	previewRollback   *connect.Client[api.RollbackRequest, api.RollbackPreview]
+	resolve           *connect.Client[api.ResolveRequest, api.Done]
 	rollback          *connect.Client[api.RollbackRequest, api.Rollout]
 	liftBar           *connect.Client[api.LiftBarRequest, api.Done]
 	steer             *connect.Client[api.SteerRequest, api.Rollout]
@@ -925,6 +936,15 @@ func (c *controlClient) FindTarget(ctx context.Context, req *api.FindTargetReque
 // PreviewRollback calls fleetwave.v1.Control.PreviewRollback.
 func (c *controlClient) PreviewRollback(ctx context.Context, req *api.RollbackRequest) (*api.RollbackPreview, error) {
 	response, err := c.previewRollback.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Resolve calls fleetwave.v1.Control.Resolve.
+func (c *controlClient) Resolve(ctx context.Context, req *api.ResolveRequest) (*api.Done, error) {
+	response, err := c.resolve.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1356,6 +1376,8 @@ type ControlHandler interface {
 	FindTarget(context.Context, *api.FindTargetRequest) (*api.FindTargetResponse, error)
 	// Says all that a rollback would change, in its own service and in those that come after it, and changes nothing.
 	PreviewRollback(context.Context, *api.RollbackRequest) (*api.RollbackPreview, error)
+	// With run.once: says what is to follow a run that has failed or whose outcome is unknown, or a commit that cannot run.
+	Resolve(context.Context, *api.ResolveRequest) (*api.Done, error)
 	// Ends a running rollout, or withdraws a success. Its build is barred if it brought one. If the
 	// running rollout only repeats the last success, it does both, and answers with the success.
 	Rollback(context.Context, *api.RollbackRequest) (*api.Rollout, error)
@@ -1550,6 +1572,12 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		ControlPreviewRollbackProcedure,
 		svc.PreviewRollback,
 		connect.WithSchema(controlMethods.ByName("PreviewRollback")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlResolveHandler := connect.NewUnaryHandlerSimple(
+		ControlResolveProcedure,
+		svc.Resolve,
+		connect.WithSchema(controlMethods.ByName("Resolve")),
 		connect.WithHandlerOptions(opts...),
 	)
 	controlRollbackHandler := connect.NewUnaryHandlerSimple(
@@ -1858,6 +1886,8 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlFindTargetHandler.ServeHTTP(w, r)
 		case ControlPreviewRollbackProcedure:
 			controlPreviewRollbackHandler.ServeHTTP(w, r)
+		case ControlResolveProcedure:
+			controlResolveHandler.ServeHTTP(w, r)
 		case ControlRollbackProcedure:
 			controlRollbackHandler.ServeHTTP(w, r)
 		case ControlLiftBarProcedure:
@@ -2023,6 +2053,10 @@ func (UnimplementedControlHandler) FindTarget(context.Context, *api.FindTargetRe
 
 func (UnimplementedControlHandler) PreviewRollback(context.Context, *api.RollbackRequest) (*api.RollbackPreview, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.PreviewRollback is not implemented"))
+}
+
+func (UnimplementedControlHandler) Resolve(context.Context, *api.ResolveRequest) (*api.Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.Resolve is not implemented"))
 }
 
 func (UnimplementedControlHandler) Rollback(context.Context, *api.RollbackRequest) (*api.Rollout, error) {

@@ -73,7 +73,11 @@ func Answers(g *api.Grant, nonce []byte, path [][]byte) bool {
 // Life returns for how long after its ask a grant lets a host with this goal activate a release in the scope. It returns
 // zero if the grant does not cover the scope, or if the goal has changed for the scope's group in between.
 func Life(g *api.Grant, goal *api.Goal, scope Scope) time.Duration {
-	for _, a := range g.GetAllowed() {
+	allowed := g.GetAllowed()
+	if scope.Group != DrainedGroup && AssignsSingleRun(goal) {
+		allowed = g.GetAllowedOnce()
+	}
+	for _, a := range allowed {
 		if a.Service == goal.GetService() && ScopeOf(a) == scope && a.Epoch == GroupEpoch(goal, scope.Group) {
 			return LifeOf(a)
 		}

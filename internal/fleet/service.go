@@ -81,6 +81,7 @@ func FillDefaults(s *api.Service) {
 	}
 
 	orDefault(&s.Run, &api.Run{})
+	fillOnce(s)
 	orDefault(&s.Run.DrainMs, DefaultDrain.Milliseconds())
 	dropIdleMarks(s)
 	fillAdvertise(s.Run)
@@ -136,7 +137,7 @@ func ParseMount(mount string) (path string, writable bool) {
 // CheckService returns everything that is wrong with a service whose defaults are filled in. It names fields as the
 // service file does.
 func CheckService(s *api.Service) error {
-	problems := []error{CheckName("name", s.GetName()), checkAfter(s)}
+	problems := []error{CheckName("name", s.GetName()), checkAfter(s), checkOnce(s)}
 	need := func(ok bool, format string, args ...any) {
 		if !ok {
 			problems = append(problems, fmt.Errorf(format, args...))

@@ -40,6 +40,8 @@ type Branch struct {
 	reversals []reversal
 	// awaited has the commits that an earlier service keeps from the hosts, oldest first.
 	awaited []*api.Commit
+	// nextToRun is set only with run.once.
+	nextToRun *judge.Entry
 }
 
 // Hosts is all that a branch asks about what its service's hosts run. Package track has the answers, and says what each method returns.

@@ -74,7 +74,7 @@ func (br *Branch) Shippable(c *api.Commit) bool {
 // MayPrefetch reports whether hosts may be sent a commit's build ahead of its train. It need not be ready yet.
 func (br *Branch) MayPrefetch(c *api.Commit) bool {
 	e := br.line.Entry(c)
-	if e == nil || !e.MayShip() || br.BelowFloor(c) || br.losesHotfix(c) || br.Build(buildOf(c)) == nil || br.Barred(buildOf(c)) != nil || br.Awaits(e) != nil {
+	if e == nil || !e.MayShip() || br.BelowFloor(c) || br.losesHotfix(c) || br.Build(buildOf(c)) == nil || br.Barred(buildOf(c)) != nil || br.Awaits(e) != nil || br.awaitsItsTurn(e) {
 		return false
 	}
 	// A commit on top of a culprit that is about to be reverted would only expose more hosts to the fault.

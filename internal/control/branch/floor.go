@@ -28,6 +28,9 @@ const (
 // Floor returns the seq of the oldest commit that may ship. If an operator holds the commit that was newest at the thaw, the one
 // before it takes its place. A commit that is left out for any other reason may be the fix, so the floor stays with it.
 func (br *Branch) Floor() uint64 {
+	if br.RunsOnce() {
+		return 0 // No commit is passed over, unless a person skips it.
+	}
 	floor := br.FloorSeq
 	givesWay := func(e *judge.Entry) bool { return e.HoldReason() == api.Hold_REASON_ORDER && !e.MayHaveLiveChange }
 	if !givesWay(br.line.Entry(br.Commit(floor))) {

@@ -44,6 +44,7 @@ func (br Editor) deriveLine() {
 	br.described = br.describeBranch()
 	review := judge.Judge(br.described)
 	br.line, br.agenda = review.Line, review.Agenda
+	br.deriveTurns()
 	br.deriveReversals()
 	br.markNeeded()
 }

@@ -30,7 +30,7 @@ func (s statusReader) explain(svc *state.Service, c *api.Commit, st *api.CommitS
 		return explainRevert(svc, c)
 
 	case api.CommitState_REASON_SHIPPED:
-		return "it shipped in rollout " + st.Rollout
+		return "it shipped in rollout " + st.Rollout + howItRan(svc, c)
 	case api.CommitState_REASON_SHIPPED_UNDER_DROPPED_COMMIT:
 		return "it shipped in rollout " + st.Rollout + ", with a later commit that is no longer on the branch"
 	case api.CommitState_REASON_IN_ROLLOUT:
@@ -77,6 +77,8 @@ func (s statusReader) explain(svc *state.Service, c *api.Commit, st *api.CommitS
 
 	case api.CommitState_REASON_AWAITS_EARLIER_SERVICE, api.CommitState_REASON_HELD_IN_EARLIER_SERVICE, api.CommitState_REASON_ROLLED_BACK_IN_EARLIER_SERVICE:
 		return explainAwaited(svc, c)
+	case api.CommitState_REASON_RUN_UNRESOLVED, api.CommitState_REASON_RUN_SKIPPED, api.CommitState_REASON_AWAITS_EARLIER_RUN:
+		return explainTurn(svc, c, st)
 	case api.CommitState_REASON_AWAITS_BUILDER:
 		return cmp.Or(s.Builds.WhyUnbuilt(s.Now(), svc, c), "it is waiting for a builder")
 	case api.CommitState_REASON_AWAITS_CI:

@@ -124,7 +124,11 @@ func (p *permits) answer(grant *api.Grant, goal *api.Goal, want *api.Activation,
 		mayBeLong := extended && rollingBack && !slices.Contains(p.shortened, scope)
 		long := want.Long && mayBeLong && p.longPermits.request(p.Now())
 		p.expiries[scope] = max(p.expiries[scope], p.Now()+drainTime(extended, long))
-		grant.Allowed = append(grant.Allowed, &api.Activation{
+		allowed := &grant.Allowed
+		if scope.Group != fleet.DrainedGroup && fleet.AssignsSingleRun(goal) {
+			allowed = &grant.AllowedOnce
+		}
+		*allowed = append(*allowed, &api.Activation{
 			Service: want.Service, Group: scope.Group, Release: scope.Release, Epoch: epoch, Extended: extended, Long: long,
 		})
 	}

@@ -83,6 +83,7 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 	status.Shortage = proto.CloneOf(s.shortage(svc))
 	status.Restart = svc.DescribeRestart()
 	status.After, status.Followers, status.Stranded = svc.Spec.After, fleet.FirstNames(svc.Followers), svc.Stranded()
+	status.RunsOnce, status.SingleRun = svc.RunsOnce(), svc.Goal.SingleRun
 	status.LacksReplace, status.Pins = svc.LacksReplace(), s.pins(svc)
 	status.Hotfixes, status.FleetFreezes = svc.DescribeHotfixes(), svc.FleetFreezes()
 	status.Tryouts = live.rollouts.Tryouts.Describe(svc)
@@ -190,6 +191,10 @@ func (s statusReader) health(svc *state.Service) *api.ServiceHealth {
 	withAny := func(kind api.Fact_Kind) *roaring.Bitmap { return s.Reports.HostsWithAny(svc.Name(), kind) }
 	up, returning := withAny(api.Fact_KIND_HEALTHY), s.Returning(svc, anyRelease)
 	healthy := roaring.AndNot(roaring.And(counted, s.Reports.HealthyOn(svc, anyRelease)), returning)
+	if svc.RunsOnce() { // No host is meant to keep a program running.
+		up = s.Reports.Present()
+		healthy = roaring.And(counted, up)
+	}
 	down, fallenBack := roaring.New(), roaring.New()
 	for _, holding := range svc.Holdings() {
 		if stable := holding.Release; stable != nil {

@@ -136,6 +136,7 @@ func (s statusReader) Where(now *api.Stamp, svc *state.Service, c *api.Commit) *
 	times := s.Times(now, svc, c)
 	where.QueueMs, where.BuildMs, where.TransferMs, where.StartMs, where.BakeMs = times.QueueMs, times.BuildMs, times.TransferMs, times.StartMs, times.BakeMs
 	addWaitForEarlier(where, now, svc, c)
+	where.RunsOnce = svc.RunsOnce()
 	return where
 }
 

@@ -56,7 +56,7 @@ func (k Keeper) AwaitOperator() bool {
 func (k Keeper) CheckNoLoss(cmd *api.Command) error {
 	switch cmd.Kind.(type) {
 	case *api.Command_StartRollout, *api.Command_Restart, *api.Command_Rollback, *api.Command_Steer, *api.Command_Thaw, *api.Command_Pin, *api.Command_Unpin,
-		*api.Command_Hotfix, *api.Command_Try, *api.Command_SetVariables:
+		*api.Command_Hotfix, *api.Command_Try, *api.Command_SetVariables, *api.Command_Resolve:
 		if k.Loss != nil {
 			return rejection.Conflictf("the controllers may have lost decisions about %s: first say what its hosts are to run, with `fleetwave keep %[1]s`", k.Name())
 		}
@@ -93,8 +93,10 @@ func (k Keeper) endLoss(cmd *api.Command, req *api.KeepRequest) error {
 
 	dropsSharing, running, nothingLost := k.LostFileForbidsSharing(last), k.Running().GetId(), last == nil && !loss.FromBackup
 	onlyFrozenByLoss := loss.Froze
-	var err error
+	latestRun := k.SingleRun
+	err := k.checkOnceAsInGoal(req, last)
 	switch {
+	case err != nil, k.RunsOnce() && !last.GetDeleted():
 	case req.Recorded && req.Build != "":
 		err = rejection.Invalidf("keep either what is on record, or one build")
 	case req.Build != "":
@@ -119,6 +121,7 @@ func (k Keeper) endLoss(cmd *api.Command, req *api.KeepRequest) error {
 		k.interrupt(cmd)
 	}
 	k.StopTryouts(cmd.Decided, whyForgotten)
+	k.noteLostRuns(cmd, latestRun)
 	k.skipLostSequences(cmd.LastGoal)
 	barred := k.barWithdrawn(last)
 	oldBars := len(k.OldBars)

@@ -150,6 +150,7 @@ func (d *deferrals) heldBehind(svc *state.Service) *roaring.Bitmap {
 
 func (d *deferrals) giveTurns(svc *state.Service) turnChanges {
 	deferred, toDrain := svc.Deferred(), roaring.AndNot(svc.ToDrain(), svc.Drained())
+	toDrain.Remove(svc.PermittedRun().GetHostNumber()) // A single run is left to finish.
 	// A host that is down needs no turn to start its release, and stays deferred in case it comes up on another.
 	late := roaring.FastAnd(deferred, d.healthy, d.holding)
 	late.AndNot(roaring.FastOr(d.onGoal, toDrain, d.heldBehind(svc)))

@@ -32,7 +32,7 @@ func (noActivity) LacksHosts() bool            { return false }
 // StateOf says where a commit stands, and why. It is live only once the last of the service's stages has it.
 func (svc *Service) StateOf(c *api.Commit, now Activity) *api.CommitState {
 	c = svc.RecordInForce(c)
-	st := svc.behindEarlier(c, svc.stateInFirstStage(c, now))
+	st := svc.inItsTurn(c, svc.behindEarlier(c, svc.stateInFirstStage(c, now)))
 	if st.Stage != fleet.CommitLive {
 		return st
 	}

@@ -41,6 +41,9 @@ func (s *State) PreviewRollback(cmd *api.Command) (*api.RollbackPreview, error) 
 		if owes {
 			change.StaysBecause = cmp.Or(stays, after.Stranded())
 		}
+		if after.RunsOnce() && after.WithdrawnIn(after.Stable()) != nil {
+			change.StaysBecause = "it has run.once, and what its runs have done stays done"
+		}
 		if before == svc || change.EndsRollout != "" || change.CommitCount > 0 || change.StaysBecause != "" {
 			preview.Services = append(preview.Services, change)
 		}
@@ -79,6 +82,9 @@ func changeBetween(before, after *Service) *api.RollbackPreview_Service {
 	}
 	if from != nil && to != nil {
 		change.Settings = fleet.ChangedSettings(from.Run, to.Run)
+	}
+	if h := before.HotfixIn(from); h != nil && before.HotfixIn(to) != h {
+		change.Hotfix = h.Ref
 	}
 	lost := before.LostBetween(from, to)
 	change.CommitCount = uint32(len(lost))

@@ -5,6 +5,9 @@ import "github.com/fleetwave/fleetwave/api"
 // Apply carries out a command about rollouts, stages or hosts, and passes any other on to the branch. It returns the rollout that
 // the command has started, steered or undone, if any. Tidy must follow a command that it has not rejected.
 func (tr Editor) Apply(cmd *api.Command) (*api.Rollout, error) {
+	if err := tr.checkSuitsOnce(cmd); err != nil {
+		return nil, err
+	}
 	if cmd.Tryout != "" && tr.main == nil {
 		return nil, tr.applyToTryout(cmd)
 	}
@@ -45,6 +48,10 @@ func (tr Editor) Apply(cmd *api.Command) (*api.Rollout, error) {
 		return nil, tr.fail(cmd, kind.Fail)
 	case *api.Command_Rollback:
 		return tr.rollback(cmd, kind.Rollback)
+	case *api.Command_PermitRun:
+		return nil, tr.permitRun(kind.PermitRun)
+	case *api.Command_Resolve:
+		return nil, tr.resolve(cmd.By, kind.Resolve)
 	case *api.Command_FollowRollback:
 		return nil, tr.followRollback(cmd)
 	case *api.Command_EndLingering:

@@ -63,7 +63,7 @@ func (tr Editor) followRollback(cmd *api.Command) error {
 	tr.editBranch().CancelWithdrawnRounds(due.Reason)
 	f, stays := tr.faultBuiltOnWithdrawn()
 	goesBack := f.before != nil
-	if r := tr.Running(); r != nil && (goesBack || tr.isBuiltOnWithdrawn(r.Release) && r.Release.Build != r.Previous.GetBuild()) {
+	if r := tr.Running(); r != nil && tr.PermittedRun() == nil && (goesBack || tr.isBuiltOnWithdrawn(r.Release) && r.Release.Build != r.Previous.GetBuild()) {
 		tr.EndRolledBack(cmd.Decided, api.Cause_CAUSE_OVERTAKEN, due.Reason)
 		tr.registry.Record(due.By, "ended rollout %s of %s: %s", r.Id, tr.Name(), due.Reason)
 	}
@@ -93,7 +93,7 @@ func (tr Editor) followRollback(cmd *api.Command) error {
 // fault if no stage has any of those, or if there is no way back. The error then says why: hosts do better to keep what they run.
 func (tr *Track) faultBuiltOnWithdrawn() (fault, error) {
 	affected := slices.DeleteFunc(tr.releasesOfStages(), func(r *api.Release) bool { return !tr.isBuiltOnWithdrawn(r) })
-	if len(affected) == 0 {
+	if len(affected) == 0 || tr.RunsOnce() { // What a run has done stays done.
 		return fault{}, nil
 	}
 	oldest := slices.MinFunc(affected, func(a, b *api.Release) int { return cmp.Compare(a.Sequence, b.Sequence) })
@@ -115,7 +115,7 @@ func (tr *Track) faultBuiltOnWithdrawn() (fault, error) {
 // Stranded says why the stable release has a commit that an earlier service has rolled back, or is empty if it has none.
 func (tr *Track) Stranded() string {
 	awaited := tr.WithdrawnIn(tr.Stable())
-	if awaited == nil || tr.DueRollback != nil {
+	if awaited == nil || tr.DueRollback != nil || tr.RunsOnce() {
 		return ""
 	}
 	text := fleet.DescribeAwaited(awaited) + ", and " + tr.Name() + " still has it"

@@ -21,6 +21,9 @@ const mayBeUnseenFor = 2 * time.Minute
 
 // CompleteTarget fills in what an order would act on at a fleet time, and returns that in words. It changes nothing else.
 func (tr *Track) CompleteTarget(cmd *api.Command, now time.Duration, target *api.OrderTarget) (description string, err error) {
+	if err := tr.checkSuitsOnce(cmd); err != nil {
+		return "", err
+	}
 	l := lookup{Track: tr, by: cmd.By, at: now, target: target}
 	switch kind := cmd.Kind.(type) {
 	case *api.Command_Rollback:

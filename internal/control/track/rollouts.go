@@ -149,7 +149,7 @@ func (tr *Track) rolloutOfBuild(by string, build *api.Build, commit *api.Commit,
 
 // newRollout returns a rollout of a release, which it takes over, with its counted hosts and policy fixed. It does not change the state.
 func (tr *Track) newRollout(stage int, by string, release *api.Release) (*api.Rollout, error) {
-	if err := cmp.Or(orders.CheckUnderstood(tr.Name(), tr.Spec), tr.checkReplace(release), tr.CheckOrder(release)); err != nil {
+	if err := cmp.Or(orders.CheckUnderstood(tr.Name(), tr.Spec), tr.checkReplace(release), tr.CheckOrder(release), tr.checkMayRun(release)); err != nil {
 		return nil, err
 	}
 	counted, stageName := tr.CountedIn(stage), lists.At(tr.Spec.Stages, stage).GetName()
@@ -341,6 +341,9 @@ func (tr Editor) succeed(cmd *api.Command, success *api.Succeed) error {
 	if err != nil {
 		return rejection.Invalidf("%v", err)
 	}
+	if tr.RunsOnce() {
+		return tr.succeedOnce(cmd, proven)
+	}
 	counted := fleet.Hosts(r.CountedHosts)
 	healthy := int(counted.AndCardinality(proven))
 	if !InLastWave(r) || healthy < Needed(r) {
@@ -419,6 +422,8 @@ func (tr Editor) fail(cmd *api.Command, failure *api.Fail) error {
 		if failure.Repeatable && cause == api.Cause_CAUSE_DEADLINE {
 			tr.giveWay(r)
 		}
+	case (cause == api.Cause_CAUSE_RUN_FAILED || cause == api.Cause_CAUSE_RUN_UNKNOWN) && tr.PermittedRun() != nil:
+		tr.EndRolledBack(cmd.Decided, cause, failure.Reason)
 	case cause == api.Cause_CAUSE_OVERTAKEN && (tr.BuildLost(r) || tr.CarriesDroppedCommit(r) || tr.ReplacedLostSecret(r) != ""):
 		tr.EndRolledBack(cmd.Decided, cause, failure.Reason)
 	default:
@@ -450,6 +455,7 @@ func (tr Editor) EndRolledBack(decided *api.Stamp, cause api.Cause, reason strin
 func (tr Editor) end(ending *api.Ending) {
 	r := tr.Running()
 	ending.Ended, ending.Decided = tr.registry.Now(), cmp.Or(ending.Decided, tr.registry.Now())
+	tr.endSingleRun(ending)
 	r.Ending, r.ExcludedHosts, r.HostNotes = ending, nil, nil
 	r.CountedHosts, r.CanaryHosts, r.IgnoredHosts, tr.WaveHosts, tr.UncountedHosts = nil, nil, nil, nil, nil
 	if !TakingTurnsBack(tr.Turns) {

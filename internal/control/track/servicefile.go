@@ -16,6 +16,9 @@ import (
 // PrepareForFile refuses a file that the track's hosts could not follow, and then changes nothing. Otherwise it gives the track the file's
 // stages, and TakeFile must follow. It may point the file at versions of secrets that only hosts still have.
 func (tr Editor) PrepareForFile(cmd *api.Command, spec *api.Service) error {
+	if err := tr.checkOnceStays(spec.Run); err != nil {
+		return err
+	}
 	tr.pinLostSecrets(spec.Run, tr.registry.Secrets())
 	if err := tr.checkSecretsUsable(spec.Run); err != nil {
 		return err

@@ -107,6 +107,8 @@ func (tr *Track) checkTryout(order *api.TryRequest) error {
 func (tr *Track) whyNoTryouts(on *api.Release) string {
 	on = cmp.Or(on, tr.Stable())
 	switch {
+	case tr.RunsOnce():
+		return fmt.Sprintf("%s has run.once, and the end of a tryout could not undo what a run has done", tr.Name())
 	case tr.Spec.Source == nil || tr.BuildsElsewhere():
 		return fmt.Sprintf("builders do not build %s, so they can build no ref of it", tr.Name())
 	case on == nil:

@@ -169,6 +169,8 @@ func (t *Train) cannotStart(svc *state.Service, stage int, waiting *api.Release)
 	switch {
 	case svc.FrozenBecause != "" && !svc.PassesFreeze(waiting):
 		return rollout.Waitf("an operator to thaw it (%s)", svc.FrozenBecause)
+	case svc.AwaitsResolve():
+		return waitForResolve(svc)
 	case stage == 0 && svc.LacksReplace():
 		return rollout.Waitf("its file to state run.replace")
 	case svc.FrozenBecause == "" && t.Now() < svc.FloorSettles():
@@ -232,6 +234,9 @@ func onlySettingsFailedSince(svc *state.Service, r *api.Rollout) bool {
 
 // departWithCommit starts a rollout of one of the waiting commits, or says why none is ready.
 func (t *Train) departWithCommit(svc *state.Service, waiting []*judge.Entry) rollout.Decision {
+	if svc.RunsOnce() {
+		return t.departInTurn(svc)
+	}
 	gated := t.Canaries.GateTrain(svc)
 	if planned, ok := t.plan(svc, 0, t.Now()); gated && ok && planned.at > t.Now() {
 		return rollout.Decision{Command: t.prefetchPlanned(svc, planned, t.Now()), Wait: t.whyNotReady(svc, svc.Line().Entry(planned.commit), gated)}
@@ -341,6 +346,9 @@ func (t *Train) hostShortageIn(svc *state.Service, stage int, orBlocked bool) st
 	}
 	stranded := roaring.AndNot(roaring.And(counted, t.Tracker(svc.Name()).StrandedHosts()), silent)
 	able, needed := fleet.Count(counted)-fleet.Count(silent)-fleet.Count(blocked)-fleet.Count(stranded), fleet.Count(counted)-fleet.MayBeMissing(fleet.Count(counted))
+	if svc.RunsOnce() {
+		needed = min(needed, 1)
+	}
 	if svc.Deleted || able >= needed {
 		return ""
 	}

@@ -60,6 +60,9 @@ func (m *Machine) Report() *api.ServiceReport {
 	}
 	report.Facts = report.Facts[:min(len(report.Facts), fleet.MaxFactsPerService)]
 	report.Trouble = fleet.Clip(m.trouble(), fleet.MaxTroubleBytes)
+	if m.runsOnce() {
+		m.reportOnce(report)
+	}
 	return report
 }
 

@@ -178,7 +178,7 @@ func (a *answers) note(state *api.SupervisorState) {
 		switch p.Phase {
 		case api.Program_PHASE_STARTING:
 			// One that runs out of time is drained in this phase.
-			sound = sound || within(fleet.Millis(run.GetHealth().GetStartTimeoutMs()+run.GetDrainMs()))
+			sound = sound || run.GetOnce() || within(fleet.Millis(run.GetHealth().GetStartTimeoutMs()+run.GetDrainMs()))
 		case api.Program_PHASE_READY:
 			sound = sound || within(0)
 		case api.Program_PHASE_SERVING:

@@ -118,6 +118,7 @@ func TestEveryCallThatChangesAnythingIsInTheAuditRecord(t *testing.T) {
 		"Introduce":  "it follows a restore, and the script restore-recovers-a-host reads its record",
 		"Hotfix":     "it needs a branch that has shipped, and the script hotfix reads its record",
 		"Try":        "it needs a branch that has shipped, and the script try reads its record",
+		"Resolve":    "it needs a run that has failed, and the script once reads its record",
 		"Record":     "it is how a restore and an overrule are recorded",
 		"SignIn":     "it changes nothing, and is in the leader's log",
 		"Renew":      "it can change only the caller's own address",
@@ -129,7 +130,7 @@ func TestEveryCallThatChangesAnythingIsInTheAuditRecord(t *testing.T) {
 		}
 		for j := range services.Get(i).Methods().Len() {
 			call := string(services.Get(i).Methods().Get(j).Name())
-			if isRead := regexp.MustCompile("^(Get|List|Watch|Describe|Fetch|Find)").MatchString(call); !isRead && !made[call] && others[call] == "" {
+			if isRead := regexp.MustCompile("^(Get|List|Watch|Describe|Fetch|Find|Preview)").MatchString(call); !isRead && !made[call] && others[call] == "" {
 				t.Errorf("nothing shows that %s is in the audit record", call)
 			}
 		}

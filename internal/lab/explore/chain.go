@@ -78,15 +78,18 @@ func (c *chain) drawService(name string, after []string) *api.Service {
 	spec := &api.Service{
 		Name: name, After: after, Hosts: &api.Selector{Labels: map[string]*api.Values{"tier": {AnyOf: []string{name}}}},
 		Source: &api.Source{Repository: "repository", BuildCommand: "make", Output: name, Paths: []string{name}},
-		Run:    &api.Run{Command: []string{name}},
+		Run:    &api.Run{Command: []string{name}, Once: name == migration},
 		Policy: &api.Policy{DeadlineMs: deadline.Milliseconds()},
+	}
+	if name == migration {
+		return spec
 	}
 	spec.Run.Health = &api.Health{StartTimeoutMs: 5000}
 	spec.Policy.WavesPercent, spec.Policy.BakeMs = pick(c.run, [][]float64{{100}, {30, 100}}), pick(c.run, []int64{0, 1000})
 	if spec.Source.Hold = c.chance(0.7); c.has[Reverts] && c.chance(0.7) {
 		spec.Source.OnCulprit, spec.Source.RevertAfterMs = api.Source_ON_CULPRIT_REVERT, new(pick(c.run, []int64{0, 20_000}))
 	}
-	if c.has[Canaries] && name != migration {
+	if c.has[Canaries] {
 		spec.Policy.Canary = canaryRule(2)
 	}
 	if c.has[Turns] {
@@ -99,11 +102,34 @@ func (c *chain) drawService(name string, after []string) *api.Service {
 	return spec
 }
 
+// Behaviour has a migration take a while, and in a storm fail now and then.
 func (c *chain) Behaviour(_ *world.Host, release *api.Release) scenario.Behaviour {
-	if !c.source.buildOf[release.Build].sound() {
+	switch once := release.Run.Once; {
+	case once && c.storming && c.chance(0.15), !c.source.buildOf[release.Build].sound():
 		return scenario.Behaviour{Kind: scenario.CrashOnStart}
+	case once:
+		return scenario.Behaviour{Kind: scenario.Healthy, Start: scenario.Seconds(pick(c.run, []float64{0, 1, 8}))}
 	}
 	return scenario.Behaviour{Kind: scenario.Healthy}
+}
+
+// strikeSoon aims a fault at a host that is about to run a migration, since the storm's own would seldom meet one.
+func (c *chain) strikeSoon(h *host) {
+	c.after(c.between(0, pick(c.run, []time.Duration{time.Second, 5 * time.Second})), func() {
+		switch {
+		case !h.Running() || h.Down():
+		case c.chance(0.4):
+			c.note("fault: kill the agent of %s", h.Name)
+			h.Kill()
+			h.Programs.After(c.between(0, time.Second), h.Start)
+		default:
+			c.note("fault: reboot %s", h.Name)
+			h.powerOff()
+			h.disk = pick(c.run, append([]disk{{}, h.disk}, h.pastDisks[max(0, len(h.pastDisks)-2):]...))
+			h.disk.builds = slices.Clone(h.disk.builds)
+			h.boot()
+		}
+	})
 }
 
 func (c *chain) record(service string) *state.Service {
@@ -160,7 +186,7 @@ func (c *chain) unconverged() string {
 		}
 	}
 	for _, h := range c.hosts {
-		if service := h.Labels["tier"]; h.Serving(service).GetRelease().GetId() != c.record(service).Stable().Id {
+		if service := h.Labels["tier"]; service != migration && h.Serving(service).GetRelease().GetId() != c.record(service).Stable().Id {
 			return h.Name + " is not on its goal"
 		}
 	}

@@ -2,7 +2,7 @@ package explore
 
 import "testing"
 
-func TestServicesKeepTheirOrder(t *testing.T) {
+func TestServicesKeepTheirOrderAndNoMigrationRunsTwice(t *testing.T) {
 	t.Parallel()
 	total := Counts{}
 	for seed := range uint64(2) {
@@ -12,7 +12,7 @@ func TestServicesKeepTheirOrder(t *testing.T) {
 		}
 		total.Add(report.Counts)
 	}
-	if total[FollowedRollbacks] == 0 {
+	if total[SingleRuns] == 0 || total[FollowedRollbacks] == 0 {
 		t.Errorf("the seeds had only %v", total)
 	}
 }

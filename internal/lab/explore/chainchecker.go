@@ -29,6 +29,7 @@ type chainChecker struct {
 	liveAtSomeTime   map[string][]*commit
 	inherited        map[string]bool
 	demandsOrderBack bool
+	runs             *runChecker
 }
 
 type publication struct {
@@ -39,7 +40,7 @@ type publication struct {
 func newChainChecker(c *chain) *chainChecker {
 	return &chainChecker{
 		checker: c.checker, c: c, admitted: map[string]bool{}, goals: map[publication]*api.Goal{}, liveAtSomeTime: map[string][]*commit{},
-		inherited: map[string]bool{},
+		inherited: map[string]bool{}, runs: newRunChecker(c),
 	}
 }
 
@@ -81,6 +82,9 @@ func (k *chainChecker) Committed(cmd *api.Command, result state.Result) {
 			k.inherited[svc.Name()+e.Id] = true
 			k.w.counts[InheritedHolds]++
 		}
+	}
+	if svc.RunsOnce() {
+		k.runs.committed(svc, cmd)
 	}
 	switch cmd.Kind.(type) {
 	case *api.Command_Succeed:
@@ -135,6 +139,9 @@ func (k *chainChecker) Ordered(*world.Supervisor, *api.SupervisorOrder) {}
 func (k *chainChecker) ProgramChanging(e world.ProgramEvent) {
 	release := e.Program.Release
 	k.w.note("%s: build %s of %s %v %s", e.Host.Name, fleet.Short(release.Build), e.Service, e.Change, e.Cause)
+	if e.Service == migration {
+		k.runs.programChanging(e)
+	}
 	switch e.Change {
 	case world.Starts:
 		k.checkStart(e.Host, e.Service, release)
@@ -155,10 +162,10 @@ func (k *chainChecker) checkStart(h *world.Host, service string, release *api.Re
 			}
 		}
 	}
-	// Only a release that has succeeded may be started without the goal's word.
+	// Only a release that has succeeded may be started without the goal's word, and never a migration.
 	svc := k.c.record(service)
 	succeeded := svc.Rollout(release.Rollout).GetEnding().GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED
-	if fleet.Assign(svc.Goal, h.Node).Release.GetId() != release.Id && !succeeded {
+	if fleet.Assign(svc.Goal, h.Node).Release.GetId() != release.Id && (!succeeded || service == migration) {
 		k.w.violate("P4", "%s starts build %s, which the goal of %s does not assign to it", h.Name, fleet.Short(release.Build), service)
 	}
 }

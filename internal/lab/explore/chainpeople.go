@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/lab/scenario"
 )
 
@@ -48,10 +49,13 @@ func (c *chain) merge(change *commit, services ...string) {
 func (c *chain) mergeSomething(recent *commit) {
 	change := &commit{}
 	services := pick(c.run, [][]string{
-		{backend, frontend}, {frontend, backend}, {backend, frontend, migration}, {frontend, migration}, {migration}, {backend}, {frontend},
+		{backend, frontend}, {frontend, backend}, {backend, frontend, migration}, {frontend, migration}, {migration}, {migration, backend}, {backend}, {frontend},
 	})
 	if services[0] != migration && c.chance(0.15) {
 		change.defect = &defect{kind: pick(c.run, []string{scenario.CrashOnStart, scenario.BuildFails})}
+	}
+	if services[0] == migration && c.chance(0.1) {
+		change.defect = &defect{kind: scenario.BuildFails}
 	}
 	if recent.reverts == nil && c.chance(0.2) {
 		change.needs = []*commit{recent}
@@ -69,6 +73,7 @@ func (c *chain) attend() {
 	needsFix := !c.source.tree().sound()
 	for _, service := range chainServices {
 		svc := c.record(service)
+		c.resolve(svc)
 		if svc.FrozenBecause != "" {
 			c.order(service, &api.Command{Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{ShipAgain: true, All: true}}})
 		}
@@ -84,11 +89,27 @@ func (c *chain) attend() {
 		if tip := svc.WaitingTip(); tip != "" {
 			c.order(service, &api.Command{Kind: &api.Command_AcceptTip{AcceptTip: &api.CommitOrder{Commit: tip, Reason: "meant"}}})
 		}
-		needsFix = needsFix || svc.Barred(c.buildFor(service, c.source.tree()).id) != nil
+		allAreSkipped := svc.RunsOnce() && svc.NextToRun() == nil && svc.Head == c.source.head.id && len(svc.CommitsNotYetLive()) > 0
+		needsFix = needsFix || allAreSkipped || svc.Barred(c.buildFor(service, c.source.tree()).id) != nil
 	}
 	if needsFix && !c.storming {
 		c.mergeFix()
 	}
+}
+
+// resolve decides about a run that waits for a person, and about a commit that cannot run.
+func (c *chain) resolve(svc *state.Service) {
+	order := &api.ResolveRequest{Reason: "checked", Result: api.SingleRun_RESULT_SKIPPED}
+	switch {
+	case svc.AwaitsResolve():
+		order.Run = svc.SingleRun.Id
+		order.Result = pick(c.run, []api.SingleRun_Result{api.SingleRun_RESULT_DONE, api.SingleRun_RESULT_TO_RETRY, api.SingleRun_RESULT_SKIPPED})
+	case svc.WhyCannotRun() != "":
+		order.Through = svc.NextToRun().Id
+	default:
+		return
+	}
+	c.order(svc.Name(), &api.Command{Kind: &api.Command_Resolve{Resolve: order}})
 }
 
 func (c *chain) order(service string, cmd *api.Command) {

@@ -58,6 +58,7 @@ const (
 	Recovers       Change = "recovers"
 	TimesOut       Change = "does not get ready in time"
 	Crashes        Change = "crashes"
+	IsDone         Change = "exits with 0"
 	IsStopped      Change = "is stopped"
 )
 
@@ -174,6 +175,11 @@ func (s *Supervisor) start(order *api.SupervisorOrder, start *api.StartProgram) 
 		s.unlessStopped(p, launch, func() { s.crash(p, "") })
 	case process.Lacks(scenario.OfStart):
 		s.unlessStopped(p, launch, func() { s.crash(p, scenario.OfStart) })
+	case p.Release.Run.GetOnce():
+		s.unlessStopped(p, ready, func() {
+			s.observe(p, IsDone, nil)
+			p.Phase, p.Done = api.Program_PHASE_ENDED, true
+		})
 	case p.behaviour.Kind == scenario.NeverReady || ready > timeout:
 		s.unlessStopped(p, timeout, func() { s.timeOut(p, "") })
 	default:

@@ -157,7 +157,7 @@ func (a *app) commands() *cobra.Command {
 		a.commitsCommand(), a.hostsCommand(), a.endpointsCommand(), a.eventsCommand(), a.logsCommand(), a.configCommand(), a.reportCommand(), a.auditCommand(), a.doctorCommand())
 	group("Intervene:", slices.Concat([]*cobra.Command{a.rollbackCommand(), a.restartCommand(), a.approveCommand()}, a.steerCommands(),
 		[]*cobra.Command{a.rebuildCommand(), a.acceptCommand(), a.holdCommand(), a.freeCommand(), a.freezeCommand(), a.thawCommand(),
-			a.pinCommand(), a.unpinCommand(), a.unbarCommand(), a.deleteCommand()})...)
+			a.pinCommand(), a.unpinCommand(), a.resolveCommand(), a.unbarCommand(), a.deleteCommand()})...)
 	group("Run a fleet:", a.devCommand(), a.fleetCommand(), a.tokenCommand(), a.accessCommand(), a.loginCommand(), a.whoamiCommand(),
 		a.contextCommand(), a.dnsCommand(),
 		a.upgradeCommand(), a.limitsCommand(), a.keysCommand(), a.controllersCommand(), a.backupCommand(), a.restoreCommand(), a.overruleCommand(),

@@ -190,7 +190,9 @@ func (a *app) printCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
 	for _, p := range diagnosis.Shortages(found.Service, found.Shortage) {
 		t.add("Shortage", describeProblem(p))
 	}
-	t.add("Live on", liveOn(found))
+	if !found.RunsOnce {
+		t.add("Live on", liveOn(found))
+	}
 	if !commit.GetIgnored() {
 		t.addf("Time", "%s queued, %s building, %s transferring, %s starting, %s baking",
 			millis(found.QueueMs), millis(found.BuildMs), millis(found.TransferMs), millis(found.StartMs), millis(found.BakeMs))

@@ -200,6 +200,9 @@ func describeEnding(r *api.Rollout) string {
 	if r.SettingsWithheld {
 		withheld = "\nIt left out settings that had been rejected. They stay out until they are applied again with --retry."
 	}
+	if r.Release.GetRun().GetOnce() {
+		return describeEndOfRun(r, took) + withheld
+	}
 	if r.Ending.Outcome != api.Outcome_OUTCOME_SUCCEEDED {
 		to := ", to " + describeReturn(r.Previous, r.Release)
 		if r.Ending.Cause == api.Cause_CAUSE_OPERATOR || r.Ending.Cause == api.Cause_CAUSE_OVERTAKEN {

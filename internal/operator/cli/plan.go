@@ -47,6 +47,8 @@ type plan struct {
 	// Forge is the address of the project whose commits get statuses.
 	Forge string   `json:"forge,omitempty"`
 	Paths []string `json:"paths,omitempty"`
+	After []string `json:"after,omitempty"`
+	Once  bool     `json:"once,omitempty"`
 	// Traffic is judge or observe, or is absent if builds are not compared by their requests.
 	Traffic string `json:"traffic,omitempty"`
 	// Canaries are not among Hosts.
@@ -199,6 +201,9 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 		p.Traffic = "judge"
 	}
 	p.Paths = next.Source.GetPaths()
+	if p.After, p.Once = next.After, next.Run.GetOnce(); p.Once {
+		defer func() { p.Waves, p.MayBeMissing = nil, max(0, p.Hosts-1) }()
+	}
 	if p.HoldsCommits = fleet.HoldsCommits(next.Source); fleet.RevertsCulprits(next.Source) {
 		p.RevertsPerHour, p.ProposesReverts = next.Source.MaxRevertsPerHour, next.Source.OnCulprit == api.Source_ON_CULPRIT_PROPOSE
 	}
@@ -345,7 +350,9 @@ func (a *app) printPlan(p *plan) {
 	} else {
 		t.addf("Time", "%s of bakes, plus the transfer and the start-ups", millis(p.BakesMs))
 	}
-	if p.StopFirst {
+	if p.Once {
+		t.add("Runs", "each commit in its turn, at most once, on one of those hosts, and is stopped if it has not exited by the deadline")
+	} else if p.StopFirst {
 		t.add("Replace", "stop-first: on each host the old program exits before the new one starts, and new clients wait")
 	} else {
 		t.add("Replace", "start-first: on each host the old and the new program run at the same time for a while")
@@ -356,6 +363,9 @@ func (a *app) printPlan(p *plan) {
 		t.add("Traffic", "a build whose requests fail or slow down is rolled back; a wave without a verdict may bake longer")
 	case "observe":
 		t.add("Traffic", "verdicts from the requests are shown, and change nothing")
+	}
+	if len(p.After) > 0 {
+		t.add("After", "a commit reaches no host until it is live or ignored in "+strings.Join(p.After, ", "))
 	}
 	if len(p.Paths) > 0 {
 		t.add("Commits", "only those that change "+strings.Join(p.Paths, ", ")+" are built")

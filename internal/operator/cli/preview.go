@@ -53,6 +53,9 @@ func previewTable(change *api.RollbackPreview_Service, follows bool) *table {
 		t.addf(label, "%s %s", short(c.Id), c.Subject)
 		label = ""
 	}
+	if change.Hotfix != "" {
+		t.add(label, "the hotfix "+change.Hotfix)
+	}
 	if len(change.Settings) > 0 {
 		t.add("Settings", "these go back too: "+strings.Join(change.Settings, ", "))
 	}
@@ -99,7 +102,7 @@ func describeLoss(change *api.RollbackPreview_Service) string {
 	if change.CommitCount > 1 {
 		text += " and " + count(change.CommitCount-1, "older one")
 	}
-	return text
+	return text + fleet.Suffix(", with the hotfix ", change.Hotfix)
 }
 
 // addOrder says which services a service comes after, and which after it.
@@ -109,5 +112,8 @@ func addOrder(t *table, s *api.ServiceStatus) {
 	}
 	if s.Followers != "" {
 		t.add("Before", s.Followers)
+	}
+	if s.SingleRun != nil {
+		t.add("Runs once", fleet.DescribeSingleRun(s.SingleRun))
 	}
 }

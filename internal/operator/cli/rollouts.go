@@ -90,6 +90,8 @@ func outcome(r *api.Rollout) string {
 		return fmt.Sprintf("restarted %d/%d%s", r.Ending.HealthyCount, r.HostCount, inStage(r))
 	case fleet.IsRestart(r):
 		return "restart stopped" + inStage(r) + ": " + r.Ending.Reason
+	case r.Release.GetRun().GetOnce():
+		return r.Ending.Reason
 	case r.Ending.Outcome != api.Outcome_OUTCOME_SUCCEEDED:
 		return "rolled back" + inStage(r) + ": " + r.Ending.Reason
 	case r.Withdrawal != nil:

@@ -222,6 +222,10 @@ func (a *app) printService(s *api.ServiceStatus, problems []diagnosis.Problem, n
 	if more := int(s.HeldCommits) - len(s.Held); more > 0 {
 		t.addf("", "and %d more: see `fleetwave commits %s`", more, s.Service)
 	}
+	if s.RunsOnce { // No host switches or stays healthy.
+		a.printf("%s", t)
+		return
+	}
 	a.printf("%s\n\n%s", t, regionTable(s, false))
 	if flow := describeSources(s.Flow); flow != "" && bringsBuild(s.Rollout) && s.Rollout.Ending == nil {
 		a.printf("\n%s", flow)

@@ -14,6 +14,9 @@ func running(s *api.ServiceStatus) bool { return s.Rollout != nil && s.Rollout.E
 
 // tooMany reports whether a rollout could not do without so many of a service's hosts. A large fleet always lacks a few.
 func tooMany(s *api.ServiceStatus, hosts *api.SomeHosts) bool {
+	if s.RunsOnce { // One host is enough.
+		return hosts.GetCount() >= max(1, s.Health.GetHosts())
+	}
 	return int(hosts.GetCount()) > fleet.MayBeMissing(int(s.Health.GetHosts()))
 }
 
@@ -48,7 +51,7 @@ func sourceProblems(services []*api.ServiceStatus) (problems []Problem) {
 func serviceProblems(s *api.ServiceStatus) []Problem {
 	problems := slices.Concat(programsFailing(s), departedHosts(s), rollingBack(s), lateForRollback(s), blockedRollback(s), deadCanaries(s), badCommits(s), forgeProblems(s), lostBuild(s),
 		droppedWebhooks(s), waitingForOrders(s), rejectedSettings(s), repeatedInVain(s), dataProblems(s))
-	problems = slices.Concat(problems, neededReplicas(s), blockedDrain(s), orderProblems(s))
+	problems = slices.Concat(problems, neededReplicas(s), blockedDrain(s), orderProblems(s), unresolvedRun(s))
 	for i := range problems {
 		problems[i].Subject, problems[i].Services = s.Service, []string{s.Service}
 	}

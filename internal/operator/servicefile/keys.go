@@ -121,6 +121,8 @@ func runFields(r *api.Run, s *api.Service) fields {
 	return fields{
 		// Required, except in a container. A list of arguments, or a line. A line that needs a shell should begin with `exec`.
 		"command": command(&r.Command),
+		// For a program that is to exit, such as a migration. Each commit runs in its turn, at most once, on one host. Default: `false`.
+		"once": func(v value) { r.Once = v.oneOf("true", "false") == "true" },
 		// Variables: a value, which is not kept secret, `{secret: NAME}` or `{secret_file: NAME}`. In a value, `${PORT}`, `${PORT_NAME}` and `${DATA}` are replaced.
 		"env": func(v value) { r.Env, r.Secrets = environment(v) },
 		// A list of variables that differ on some hosts. The last match wins.

@@ -90,7 +90,9 @@ func readService(v value) *api.Service {
 		return s
 	}
 	unstated := fleet.CheckHostsStated(s)
-	fleet.FillWaves(s.Policy, v.lines["rollout.bake"] > 0)
+	if !s.Run.GetOnce() {
+		fleet.FillWaves(s.Policy, v.lines["rollout.bake"] > 0)
+	}
 	fleet.FillDefaults(s)
 	if v.lines["name"] == 0 {
 		v.note(v.line, "name is missing: give the service one")

@@ -52,6 +52,7 @@ func mountCalls(mux *http.ServeMux) {
 	mux.Handle("POST /api/Thaw", order((*client.Client).Thaw))
 	mux.Handle("POST /api/GetDeliveryReport", read((*client.Client).GetDeliveryReport))
 	mux.Handle("POST /api/Hotfix", order((*client.Client).Hotfix))
+	mux.Handle("POST /api/Resolve", order((*client.Client).Resolve))
 	mux.Handle("POST /api/Unpin", order((*client.Client).Unpin))
 	mux.Handle("POST /api/Try", order((*client.Client).Try))
 

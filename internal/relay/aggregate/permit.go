@@ -159,7 +159,7 @@ func (r *Relay) issuePermits() {
 		return s == nil || s.goal.Epoch < a.Epoch
 	}
 	r.batches = slices.DeleteFunc(r.batches, func(b *batch) bool {
-		if b.grant == nil || slices.ContainsFunc(b.grant.Allowed, goalIsMissing) {
+		if b.grant == nil || slices.ContainsFunc(b.grant.Allowed, goalIsMissing) || slices.ContainsFunc(b.grant.AllowedOnce, goalIsMissing) {
 			return false
 		}
 		for i, a := range b.asks {

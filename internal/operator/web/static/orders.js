@@ -7,6 +7,7 @@ import {inLastWave} from './rollouts.js';
 
 const build = id => h('code', short(id));
 const steer = action => r => ({rollout: r.id, action});
+const resolve = result => ({service, run}) => ({service, run, result});
 // A subject with labels stands for all the hosts that they select, and its host says in words which those are.
 const selector = labels => ({labels: Object.fromEntries(Object.entries(labels).map(([key, anyOf]) => [key, {anyOf}]))});
 const changeNode = action => ({host, labels, areMost}) => labels ? {hosts: selector(labels), confirmed: areMost, action} : {name: host, action};
@@ -107,6 +108,18 @@ const orders = {
     label: 'End the tryout', method: 'Try', request: ({service, tryout}) => ({service, ref: tryout, end: true}),
     explain: () => ['Its hosts go back to the release that they ran before, and then follow rollouts again.'],
   },
+  runIsDone: {
+    label: 'Count the run as done', method: 'Resolve', request: resolve('RESULT_DONE'),
+    explain: () => ['It is never started again, and its commit goes on to the services after this one. Check first that its work is done.'],
+  },
+  runAgain: {
+    label: 'Let it run again', method: 'Resolve', request: resolve('RESULT_TO_RETRY'), dangerous: true,
+    explain: () => ['It is started once more. The last run may have done some or all of its work.'],
+  },
+  skipRun: {
+    label: 'Skip the run', method: 'Resolve', request: resolve('RESULT_SKIPPED'),
+    explain: () => ['Its work is left to the next commit. It goes on to the services after this one only once that has run.'],
+  },
   unpin: {
     label: 'Unpin', method: 'Unpin', request: ({service, pin}) => ({service, pin}), outcome: ({hosts}) => hosts,
     explain: ({hosts}) => [`This lets ${hosts} go to the stable release, as soon as no rollout is running, and follow rollouts again.`],
@@ -160,7 +173,7 @@ const unattended = new Set();
 
 export function askForReason(button) {
   const order = orders[button.dataset.order], subject = JSON.parse(button.dataset.subject);
-  const name = `${order.label}${['LiftBar', 'Approve', 'Try', 'Hotfix'].includes(order.method) ? ' for' : ''} ${subject.service ?? subject.controller ?? subject.host}`;
+  const name = `${order.label}${['Resolve', 'LiftBar', 'Approve', 'Try', 'Hotfix'].includes(order.method) ? ' for' : ''} ${subject.service ?? subject.controller ?? subject.host}`;
   pending = {name, method: order.method, request: {key: crypto.randomUUID(), ...order.request(subject)}};
   show($('confirm-title'), `${name}?`);
   show($('confirm-text'), order.explain(subject).map(paragraph => h('p', paragraph)));

@@ -97,9 +97,10 @@ function commitFound(found, moreLinks) {
     .map(([name, field, colour]) => ({name, colour, ms: +found[field + 'Ms']}));
   return h('section', h('h2', 'Commit ', h('code', short(commit.id)), stageBadge(found.stage)),
     h('p', h('b', commit.subject), h('br'), h('span.quiet', `${commit.author}, in ${service}`)),
-    h('p.lines', sentence(found.explanation), found.hostCount > 0 && h('span.quiet',
+    h('p.lines', sentence(found.explanation), found.hostCount > 0 && !found.runsOnce && h('span.quiet',
       ` (live on ${number(found.liveHosts - found.liveCanaryHosts)} of ${count(found.hostCount - found.canaryHosts, 'host')}`,
       found.unknownHosts > 0 && `, and perhaps on ${number(found.unknownHosts)} more`, ')')),
+    found.afterMs > 0 && h('p', `It has waited ${duration(+found.afterMs)} for earlier services, as part of the queue.`),
     found.lacks.length > 0 && h('p', 'Without ', commitLinks(found.lacks, service), ': that release lacks these earlier commits, which are held.',
       found.builtFrom && [' It was built from commit ', h('code', short(found.builtFrom)), '.']),
     found.returning && h('div.note.warn', `It was rolled back, and still serves on ${count(found.returning.count, 'host')}: ${someNames(found.returning)}.`),

@@ -18,6 +18,10 @@ function remedy({order, stage, services, hosts, exclusions}, statuses) {
   if (order && hosts) return h('div.buttons', hosts.map(host => orderButton(order, {host})));
   const status = order && statuses.find(s => s.service === services[0]);
   if (!status) return null;
+  if (order === 'resolve') {
+    const {service, singleRun: run} = status, waits = ['RESULT_FAILED', 'RESULT_UNKNOWN'].includes(run?.result) && !run.lost;
+    return waits && h('div.buttons', ['runIsDone', 'runAgain', 'skipRun'].map(name => orderButton(name, {service, run: run.id})));
+  }
   const {service} = status, atGate = status.stages.find(s => s.name === stage);
   const gate = atGate?.waiting.find(gate => gate.needsApproval && !gate.approvedBy);
   // A problem can arrive before the status that shows it. Its order would then name no state, and end any later pause or freeze.
@@ -45,5 +49,5 @@ export function serviceState(s, problems) {
   if (s.rollout && !s.rollout.ending) return rolloutState(s.rollout);
   if (s.frozenBecause) return ['warn', 'Frozen'];
   if (holdsUp(own, s.service)) return ['warn', 'Held up'];
-  return s.stableBuild ? ['good', 'Running'] : ['idle', 'No build'];
+  return s.stableBuild ? ['good', s.runsOnce ? 'Done' : 'Running'] : ['idle', 'No build'];
 }

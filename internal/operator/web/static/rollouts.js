@@ -16,6 +16,7 @@ export function rolloutState(r) {
 export const causes = {
   CAUSE_VERDICT: 'by its health verdict', CAUSE_OPERATOR: 'by an operator', CAUSE_DEADLINE: 'at the deadline',
   CAUSE_OVERTAKEN: 'for a newer rollout', CAUSE_ABORTED: 'on an abort', CAUSE_STALLED: 'when it had stalled',
+  CAUSE_RUN_FAILED: 'because its run failed', CAUSE_RUN_UNKNOWN: 'with an unknown outcome',
   CAUSE_INCIDENT: 'because of an incident', CAUSE_UNCONFIRMED: 'by a bare majority of controllers, unconfirmed',
 };
 

@@ -31,7 +31,7 @@ export function servicePage({status, problems, rollout, detail, shipped, now}) {
   const traffic = trafficCard(rollout, live ? status.traffic : '');
   if (!live) return [top, notes, traffic, commits, h('div.columns', h('div', story, missing), h('div', history))];
   return [top, notes, progressCard(status), traffic, stagesCard(status, detail, now), commits, h('div.columns',
-    h('div', troubledCard(status, detail), mapCard(status), plotCard(shipped, detail.commits, status.stages[0]), missing,
+    h('div', troubledCard(status, detail), !status.runsOnce && mapCard(status), plotCard(shipped, detail.commits, status.stages[0]), missing,
       barsCard(service, detail.barred)),
     h('div', story, hotfixCard(status), tryoutsCard(service, status.tryouts), pinsCard(service, status.pins), canariesCard(status.canaries, now), history, bytesCard(status)))];
 }
@@ -82,6 +82,7 @@ function liveNotes(status, problems, now) {
   const [, traffic, evidence] = status.traffic.match(/^(good|bad|undecided): (.*)$/s) ?? [];
   return [
     problemList(affecting(problems, service), [status], service),
+    status.after?.length > 0 && note('idle', `It comes after ${status.after.join(', ')}`, 'a commit reaches its hosts only once it is live or ignored there'),
     waitingFor && !holdsUp(problems, service) && h('div.note.busy',
       h('span', h('b', 'Waiting for '), what, h('span.why', why)),
       left > 0 && h('small', `${duration(left)} at most`)),
@@ -106,7 +107,17 @@ function verdict(r, latest, live) {
     h('small', withdrawal ? `at ${clock(withdrawal.committed)}` : `at ${clock(ending.ended)}, after ${duration(elapsed(r.accepted, ending.ended))}`));
 }
 
+const runResults = {
+  RESULT_UNSPECIFIED: ['busy', 'Under way'], RESULT_DONE: ['good', 'Done'], RESULT_FAILED: ['bad', 'Failed'],
+  RESULT_UNKNOWN: ['bad', 'Outcome unknown'], RESULT_TO_RETRY: ['warn', 'May run again'], RESULT_SKIPPED: ['warn', 'Skipped'],
+};
+
+const singleRunCard = ({singleRun: run, health}) => h('section.card', {id: 'single-run'},
+  h('p', `Each commit runs in its turn, at most once, on one of ${count(health?.hosts ?? 0, 'host')}. `,
+    run?.host && ['The run of build ', h('code', short(run.build)), ` on ${run.host}: `, badge(runResults[run.result])]));
+
 function progressCard(status) {
+  if (status.runsOnce) return singleRunCard(status);
   const parts = split(status.counts), hosts = status.counts?.hosts ?? 0;
   if (!status.build) return h('section.card', `${count(hosts, 'host')}, and no build yet. Merge a commit, or run `,
     h('code', 'fleetwave ship'), '.');

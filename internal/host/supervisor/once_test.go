@@ -1,0 +1,26 @@
+package supervisor
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+)
+
+func TestASingleRunIsDoneOnlyOnceAllOfItsProcessesAre(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_NONE)
+	r.run.Once, r.run.DrainMs = true, time.Hour.Milliseconds()
+	id := r.start([]string{"sh", "-c", "(while kill -0 $$; do sleep 0.05; done; sleep 0.3; echo finished) &"})
+	if p := r.await(id, api.Program_PHASE_ENDED); !p.Done {
+		t.Errorf("it ended as {%v}", p)
+	}
+	r.awaitLogTimes("finished", 1)
+}
+
+func TestASingleRunFailsIfItsProcessesHaveToBeKilled(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_NONE)
+	r.run.Once, r.run.DrainMs = true, 50
+	if p := r.awaitFault(r.start([]string{"sh", "-c", "sleep 600 &"}), api.Program_FAULT_CRASHED, "left processes in the background"); p.Done {
+		t.Error("it counts as done")
+	}
+}
