@@ -1297,10 +1297,12 @@ func (x *GetServiceRequest) GetWithBranch() bool {
 }
 
 type GetServiceResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       *Service               `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Goal          *GoalView              `protobuf:"bytes,2,opt,name=goal,proto3" json:"goal,omitempty"`
-	ActiveRollout string                 `protobuf:"bytes,3,opt,name=active_rollout,json=activeRollout,proto3" json:"active_rollout,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service *Service               `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// With run.once: the latest run.
+	SingleRun     *SingleRun `protobuf:"bytes,10600,opt,name=single_run,json=singleRun,proto3" json:"single_run,omitempty"`
+	Goal          *GoalView  `protobuf:"bytes,2,opt,name=goal,proto3" json:"goal,omitempty"`
+	ActiveRollout string     `protobuf:"bytes,3,opt,name=active_rollout,json=activeRollout,proto3" json:"active_rollout,omitempty"`
 	// Set from the order until the restart has ended.
 	Restart       *Restart `protobuf:"bytes,10800,opt,name=restart,proto3" json:"restart,omitempty"`
 	FrozenBecause string   `protobuf:"bytes,4,opt,name=frozen_because,json=frozenBecause,proto3" json:"frozen_because,omitempty"`
@@ -1384,6 +1386,13 @@ func (*GetServiceResponse) Descriptor() ([]byte, []int) {
 func (x *GetServiceResponse) GetService() *Service {
 	if x != nil {
 		return x.Service
+	}
+	return nil
+}
+
+func (x *GetServiceResponse) GetSingleRun() *SingleRun {
+	if x != nil {
+		return x.SingleRun
 	}
 	return nil
 }
@@ -3457,7 +3466,9 @@ type GetCommitResponse struct {
 	// What the commit is waiting for in an earlier service, and the part of queue_ms that it has spent on such waits.
 	Awaited *Awaited `protobuf:"bytes,10600,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	AfterMs int64    `protobuf:"varint,10601,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
-	Commit  *Commit  `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
+	// The service has run.once, so no host goes on running a commit.
+	RunsOnce bool    `protobuf:"varint,10602,opt,name=runs_once,json=runsOnce,proto3" json:"runs_once,omitempty"`
+	Commit   *Commit `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
 	// As in CommitState.
 	Stage       string `protobuf:"bytes,3,opt,name=stage,proto3" json:"stage,omitempty"`
 	Explanation string `protobuf:"bytes,4,opt,name=explanation,proto3" json:"explanation,omitempty"`
@@ -3553,6 +3564,13 @@ func (x *GetCommitResponse) GetAfterMs() int64 {
 		return x.AfterMs
 	}
 	return 0
+}
+
+func (x *GetCommitResponse) GetRunsOnce() bool {
+	if x != nil {
+		return x.RunsOnce
+	}
+	return false
 }
 
 func (x *GetCommitResponse) GetCommit() *Commit {
@@ -7171,9 +7189,11 @@ type ServiceStatus struct {
 	After     []string `protobuf:"bytes,10600,rep,name=after,proto3" json:"after,omitempty"`
 	Followers string   `protobuf:"bytes,10601,opt,name=followers,proto3" json:"followers,omitempty"`
 	// Set if the stable release has a commit that an earlier service has rolled back. It says why.
-	Stranded string `protobuf:"bytes,10602,opt,name=stranded,proto3" json:"stranded,omitempty"`
-	Epoch    uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	At       *Stamp `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
+	Stranded  string     `protobuf:"bytes,10602,opt,name=stranded,proto3" json:"stranded,omitempty"`
+	RunsOnce  bool       `protobuf:"varint,10603,opt,name=runs_once,json=runsOnce,proto3" json:"runs_once,omitempty"`
+	SingleRun *SingleRun `protobuf:"bytes,10604,opt,name=single_run,json=singleRun,proto3" json:"single_run,omitempty"`
+	Epoch     uint64     `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	At        *Stamp     `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
 	// For how long the leader has kept a newer status back, because it is not durable. All else here is that old.
 	WithheldMs   int64  `protobuf:"varint,5900,opt,name=withheld_ms,json=withheldMs,proto3" json:"withheld_ms,omitempty"`
 	StableBuild  string `protobuf:"bytes,4,opt,name=stable_build,json=stableBuild,proto3" json:"stable_build,omitempty"`
@@ -7327,6 +7347,20 @@ func (x *ServiceStatus) GetStranded() string {
 		return x.Stranded
 	}
 	return ""
+}
+
+func (x *ServiceStatus) GetRunsOnce() bool {
+	if x != nil {
+		return x.RunsOnce
+	}
+	return false
+}
+
+func (x *ServiceStatus) GetSingleRun() *SingleRun {
+	if x != nil {
+		return x.SingleRun
+	}
+	return nil
 }
 
 func (x *ServiceStatus) GetEpoch() uint64 {
@@ -10476,7 +10510,8 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\ffleetwave.v1\x1a\vafter.proto\x1a\x11commitstate.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\fevents.proto\x1a\vfleet.proto\x1a\ftryout.proto\x1a\rfreezes.proto\x1a\freport.proto\x1a\x0fvariables.proto\x1a\rrestart.proto\"\x06\n" +
+	"\rcontrol.proto\x12\ffleetwave.v1\x1a\n" +
+	"once.proto\x1a\vafter.proto\x1a\x11commitstate.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\fevents.proto\x1a\vfleet.proto\x1a\ftryout.proto\x1a\rfreezes.proto\x1a\freport.proto\x1a\x0fvariables.proto\x1a\rrestart.proto\"\x06\n" +
 	"\x04Done\"\xde\x02\n" +
 	"\x13ApplyServiceRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
@@ -10560,9 +10595,12 @@ const file_control_proto_rawDesc = "" +
 	"\x11GetServiceRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1f\n" +
 	"\vwith_branch\x18\x02 \x01(\bR\n" +
-	"withBranch\"\xfa\t\n" +
+	"withBranch\"\xb3\n" +
+	"\n" +
 	"\x12GetServiceResponse\x12/\n" +
-	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12*\n" +
+	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x127\n" +
+	"\n" +
+	"single_run\x18\xe8R \x01(\v2\x17.fleetwave.v1.SingleRunR\tsingleRun\x12*\n" +
 	"\x04goal\x18\x02 \x01(\v2\x16.fleetwave.v1.GoalViewR\x04goal\x12%\n" +
 	"\x0eactive_rollout\x18\x03 \x01(\tR\ractiveRollout\x120\n" +
 	"\arestart\x18\xb0T \x01(\v2\x15.fleetwave.v1.RestartR\arestart\x12%\n" +
@@ -10745,11 +10783,12 @@ const file_control_proto_rawDesc = "" +
 	"\fACTION_ABORT\x10\x04\"D\n" +
 	"\x10GetCommitRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
-	"\x06commit\x18\x02 \x01(\tR\x06commit\"\xf0\b\n" +
+	"\x06commit\x18\x02 \x01(\tR\x06commit\"\x8e\t\n" +
 	"\x11GetCommitResponse\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x120\n" +
 	"\aawaited\x18\xe8R \x01(\v2\x15.fleetwave.v1.AwaitedR\aawaited\x12\x1a\n" +
-	"\bafter_ms\x18\xe9R \x01(\x03R\aafterMs\x12,\n" +
+	"\bafter_ms\x18\xe9R \x01(\x03R\aafterMs\x12\x1c\n" +
+	"\truns_once\x18\xeaR \x01(\bR\brunsOnce\x12,\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\x12\x14\n" +
 	"\x05stage\x18\x03 \x01(\tR\x05stage\x12 \n" +
 	"\vexplanation\x18\x04 \x01(\tR\vexplanation\x12\x18\n" +
@@ -11108,12 +11147,15 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\x94\x15\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xeb\x15\n" +
 	"\rServiceStatus\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x15\n" +
 	"\x05after\x18\xe8R \x03(\tR\x05after\x12\x1d\n" +
 	"\tfollowers\x18\xe9R \x01(\tR\tfollowers\x12\x1b\n" +
-	"\bstranded\x18\xeaR \x01(\tR\bstranded\x12\x14\n" +
+	"\bstranded\x18\xeaR \x01(\tR\bstranded\x12\x1c\n" +
+	"\truns_once\x18\xebR \x01(\bR\brunsOnce\x127\n" +
+	"\n" +
+	"single_run\x18\xecR \x01(\v2\x17.fleetwave.v1.SingleRunR\tsingleRun\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
 	"\x02at\x18\x03 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12 \n" +
 	"\vwithheld_ms\x18\x8c. \x01(\x03R\n" +
@@ -11436,7 +11478,7 @@ const file_control_proto_rawDesc = "" +
 	"\x16BOTTLENECK_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fBOTTLENECK_DISK\x10\x01\x12\x13\n" +
 	"\x0fBOTTLENECK_LINK\x10\x02\x12\x18\n" +
-	"\x14BOTTLENECK_PROCESSOR\x10\x032\xfd\"\n" +
+	"\x14BOTTLENECK_PROCESSOR\x10\x032\xba#\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -11457,7 +11499,8 @@ const file_control_proto_rawDesc = "" +
 	"\fListRollouts\x12!.fleetwave.v1.ListRolloutsRequest\x1a\".fleetwave.v1.ListRolloutsResponse\x12O\n" +
 	"\n" +
 	"FindTarget\x12\x1f.fleetwave.v1.FindTargetRequest\x1a .fleetwave.v1.FindTargetResponse\x12O\n" +
-	"\x0fPreviewRollback\x12\x1d.fleetwave.v1.RollbackRequest\x1a\x1d.fleetwave.v1.RollbackPreview\x12@\n" +
+	"\x0fPreviewRollback\x12\x1d.fleetwave.v1.RollbackRequest\x1a\x1d.fleetwave.v1.RollbackPreview\x12;\n" +
+	"\aResolve\x12\x1c.fleetwave.v1.ResolveRequest\x1a\x12.fleetwave.v1.Done\x12@\n" +
 	"\bRollback\x12\x1d.fleetwave.v1.RollbackRequest\x1a\x15.fleetwave.v1.Rollout\x12;\n" +
 	"\aLiftBar\x12\x1c.fleetwave.v1.LiftBarRequest\x1a\x12.fleetwave.v1.Done\x12:\n" +
 	"\x05Steer\x12\x1a.fleetwave.v1.SteerRequest\x1a\x15.fleetwave.v1.Rollout\x12F\n" +
@@ -11683,49 +11726,51 @@ var file_control_proto_goTypes = []any{
 	nil,                                 // 133: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
 	(*Service)(nil),                     // 134: fleetwave.v1.Service
 	(*Stamp)(nil),                       // 135: fleetwave.v1.Stamp
-	(*Restart)(nil),                     // 136: fleetwave.v1.Restart
-	(*Release)(nil),                     // 137: fleetwave.v1.Release
-	(*Tryout)(nil),                      // 138: fleetwave.v1.Tryout
-	(*Selector)(nil),                    // 139: fleetwave.v1.Selector
-	(*Stage)(nil),                       // 140: fleetwave.v1.Stage
-	(*Tree)(nil),                        // 141: fleetwave.v1.Tree
-	(*Signed)(nil),                      // 142: fleetwave.v1.Signed
-	(*Node)(nil),                        // 143: fleetwave.v1.Node
-	(*Policy)(nil),                      // 144: fleetwave.v1.Policy
-	(*Rollout)(nil),                     // 145: fleetwave.v1.Rollout
-	(*Awaited)(nil),                     // 146: fleetwave.v1.Awaited
-	(*Commit)(nil),                      // 147: fleetwave.v1.Commit
-	(CommitState_Reason)(0),             // 148: fleetwave.v1.CommitState.Reason
-	(*CanaryRun)(nil),                   // 149: fleetwave.v1.CanaryRun
-	(Role)(0),                           // 150: fleetwave.v1.Role
-	(*Limits)(nil),                      // 151: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 152: fleetwave.v1.Incident
-	(*PinStatus)(nil),                   // 153: fleetwave.v1.PinStatus
-	(*FleetFreeze)(nil),                 // 154: fleetwave.v1.FleetFreeze
-	(*Proposal)(nil),                    // 155: fleetwave.v1.Proposal
-	(*RestartRequest)(nil),              // 156: fleetwave.v1.RestartRequest
-	(*SetVariablesRequest)(nil),         // 157: fleetwave.v1.SetVariablesRequest
-	(*FreezeFleetRequest)(nil),          // 158: fleetwave.v1.FreezeFleetRequest
-	(*ThawFleetRequest)(nil),            // 159: fleetwave.v1.ThawFleetRequest
-	(*GetFleetFreezesRequest)(nil),      // 160: fleetwave.v1.GetFleetFreezesRequest
-	(*DeliveryReportRequest)(nil),       // 161: fleetwave.v1.DeliveryReportRequest
-	(*ListEndpointsRequest)(nil),        // 162: fleetwave.v1.ListEndpointsRequest
-	(*SetAccessRequest)(nil),            // 163: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 164: fleetwave.v1.GetAccessRequest
-	(*ListEventsRequest)(nil),           // 165: fleetwave.v1.ListEventsRequest
-	(*ListProvidersRequest)(nil),        // 166: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 167: fleetwave.v1.SignInRequest
-	(*TryoutReport)(nil),                // 168: fleetwave.v1.TryoutReport
-	(*Build)(nil),                       // 169: fleetwave.v1.Build
-	(*RollbackPreview)(nil),             // 170: fleetwave.v1.RollbackPreview
-	(*RestartResponse)(nil),             // 171: fleetwave.v1.RestartResponse
-	(*SetVariablesResponse)(nil),        // 172: fleetwave.v1.SetVariablesResponse
-	(*FleetFreezes)(nil),                // 173: fleetwave.v1.FleetFreezes
-	(*DeliveryReport)(nil),              // 174: fleetwave.v1.DeliveryReport
-	(*ListEndpointsResponse)(nil),       // 175: fleetwave.v1.ListEndpointsResponse
-	(*GetAccessResponse)(nil),           // 176: fleetwave.v1.GetAccessResponse
-	(*ListEventsResponse)(nil),          // 177: fleetwave.v1.ListEventsResponse
-	(*ListProvidersResponse)(nil),       // 178: fleetwave.v1.ListProvidersResponse
+	(*SingleRun)(nil),                   // 136: fleetwave.v1.SingleRun
+	(*Restart)(nil),                     // 137: fleetwave.v1.Restart
+	(*Release)(nil),                     // 138: fleetwave.v1.Release
+	(*Tryout)(nil),                      // 139: fleetwave.v1.Tryout
+	(*Selector)(nil),                    // 140: fleetwave.v1.Selector
+	(*Stage)(nil),                       // 141: fleetwave.v1.Stage
+	(*Tree)(nil),                        // 142: fleetwave.v1.Tree
+	(*Signed)(nil),                      // 143: fleetwave.v1.Signed
+	(*Node)(nil),                        // 144: fleetwave.v1.Node
+	(*Policy)(nil),                      // 145: fleetwave.v1.Policy
+	(*Rollout)(nil),                     // 146: fleetwave.v1.Rollout
+	(*Awaited)(nil),                     // 147: fleetwave.v1.Awaited
+	(*Commit)(nil),                      // 148: fleetwave.v1.Commit
+	(CommitState_Reason)(0),             // 149: fleetwave.v1.CommitState.Reason
+	(*CanaryRun)(nil),                   // 150: fleetwave.v1.CanaryRun
+	(Role)(0),                           // 151: fleetwave.v1.Role
+	(*Limits)(nil),                      // 152: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 153: fleetwave.v1.Incident
+	(*PinStatus)(nil),                   // 154: fleetwave.v1.PinStatus
+	(*FleetFreeze)(nil),                 // 155: fleetwave.v1.FleetFreeze
+	(*Proposal)(nil),                    // 156: fleetwave.v1.Proposal
+	(*ResolveRequest)(nil),              // 157: fleetwave.v1.ResolveRequest
+	(*RestartRequest)(nil),              // 158: fleetwave.v1.RestartRequest
+	(*SetVariablesRequest)(nil),         // 159: fleetwave.v1.SetVariablesRequest
+	(*FreezeFleetRequest)(nil),          // 160: fleetwave.v1.FreezeFleetRequest
+	(*ThawFleetRequest)(nil),            // 161: fleetwave.v1.ThawFleetRequest
+	(*GetFleetFreezesRequest)(nil),      // 162: fleetwave.v1.GetFleetFreezesRequest
+	(*DeliveryReportRequest)(nil),       // 163: fleetwave.v1.DeliveryReportRequest
+	(*ListEndpointsRequest)(nil),        // 164: fleetwave.v1.ListEndpointsRequest
+	(*SetAccessRequest)(nil),            // 165: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 166: fleetwave.v1.GetAccessRequest
+	(*ListEventsRequest)(nil),           // 167: fleetwave.v1.ListEventsRequest
+	(*ListProvidersRequest)(nil),        // 168: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 169: fleetwave.v1.SignInRequest
+	(*TryoutReport)(nil),                // 170: fleetwave.v1.TryoutReport
+	(*Build)(nil),                       // 171: fleetwave.v1.Build
+	(*RollbackPreview)(nil),             // 172: fleetwave.v1.RollbackPreview
+	(*RestartResponse)(nil),             // 173: fleetwave.v1.RestartResponse
+	(*SetVariablesResponse)(nil),        // 174: fleetwave.v1.SetVariablesResponse
+	(*FleetFreezes)(nil),                // 175: fleetwave.v1.FleetFreezes
+	(*DeliveryReport)(nil),              // 176: fleetwave.v1.DeliveryReport
+	(*ListEndpointsResponse)(nil),       // 177: fleetwave.v1.ListEndpointsResponse
+	(*GetAccessResponse)(nil),           // 178: fleetwave.v1.GetAccessResponse
+	(*ListEventsResponse)(nil),          // 179: fleetwave.v1.ListEventsResponse
+	(*ListProvidersResponse)(nil),       // 180: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
 	134, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
@@ -11735,311 +11780,315 @@ var file_control_proto_depIdxs = []int32{
 	11,  // 4: fleetwave.v1.ListSecretsResponse.secrets:type_name -> fleetwave.v1.Secret
 	122, // 5: fleetwave.v1.FetchSecretsResponse.values:type_name -> fleetwave.v1.FetchSecretsResponse.ValuesEntry
 	134, // 6: fleetwave.v1.GetServiceResponse.service:type_name -> fleetwave.v1.Service
-	21,  // 7: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
-	136, // 8: fleetwave.v1.GetServiceResponse.restart:type_name -> fleetwave.v1.Restart
-	22,  // 9: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	95,  // 10: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
-	20,  // 11: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
-	115, // 12: fleetwave.v1.GetServiceResponse.held:type_name -> fleetwave.v1.Change
-	137, // 13: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
-	53,  // 14: fleetwave.v1.GetServiceResponse.hotfixes:type_name -> fleetwave.v1.Hotfix
-	53,  // 15: fleetwave.v1.GetServiceResponse.hotfix_for_builders:type_name -> fleetwave.v1.Hotfix
-	138, // 16: fleetwave.v1.GetServiceResponse.tryouts:type_name -> fleetwave.v1.Tryout
-	138, // 17: fleetwave.v1.GetServiceResponse.tryouts_to_build:type_name -> fleetwave.v1.Tryout
-	139, // 18: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
-	137, // 19: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
-	137, // 20: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
-	137, // 21: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
-	140, // 22: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
-	19,  // 23: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
-	141, // 24: fleetwave.v1.RegisterBuildRequest.tree:type_name -> fleetwave.v1.Tree
-	142, // 25: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
-	143, // 26: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
-	144, // 27: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
-	145, // 28: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
-	38,  // 29: fleetwave.v1.FindTargetRequest.rollback:type_name -> fleetwave.v1.RollbackRequest
-	41,  // 30: fleetwave.v1.FindTargetRequest.steer:type_name -> fleetwave.v1.SteerRequest
-	39,  // 31: fleetwave.v1.FindTargetRequest.approve:type_name -> fleetwave.v1.ApproveRequest
-	17,  // 32: fleetwave.v1.FindTargetRequest.thaw:type_name -> fleetwave.v1.ServiceOrder
-	40,  // 33: fleetwave.v1.FindTargetRequest.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	37,  // 34: fleetwave.v1.FindTargetResponse.target:type_name -> fleetwave.v1.OrderTarget
-	1,   // 35: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	146, // 36: fleetwave.v1.GetCommitResponse.awaited:type_name -> fleetwave.v1.Awaited
-	147, // 37: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	43,  // 38: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	147, // 39: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
-	44,  // 40: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	92,  // 41: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
-	92,  // 42: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
-	148, // 43: fleetwave.v1.GetCommitResponse.reason:type_name -> fleetwave.v1.CommitState.Reason
-	98,  // 44: fleetwave.v1.GetCommitResponse.shortage:type_name -> fleetwave.v1.Shortage
-	138, // 45: fleetwave.v1.GetCommitResponse.tryout:type_name -> fleetwave.v1.Tryout
-	139, // 46: fleetwave.v1.PinRequest.hosts:type_name -> fleetwave.v1.Selector
-	139, // 47: fleetwave.v1.TryRequest.among:type_name -> fleetwave.v1.Selector
-	139, // 48: fleetwave.v1.UnpinRequest.hosts:type_name -> fleetwave.v1.Selector
-	135, // 49: fleetwave.v1.Hotfix.ordered:type_name -> fleetwave.v1.Stamp
-	147, // 50: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	57,  // 51: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
-	149, // 52: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
-	139, // 53: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	63,  // 54: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	143, // 55: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	64,  // 56: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
-	2,   // 57: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	123, // 58: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	139, // 59: fleetwave.v1.ChangeNodeRequest.hosts:type_name -> fleetwave.v1.Selector
-	150, // 60: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	139, // 61: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	151, // 62: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	73,  // 63: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	135, // 64: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	143, // 65: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	124, // 66: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
-	125, // 67: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	126, // 68: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	127, // 69: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	128, // 70: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
-	129, // 71: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	3,   // 72: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	143, // 73: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	142, // 74: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
-	88,  // 75: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	135, // 76: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	145, // 77: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	136, // 78: fleetwave.v1.ServiceStatus.restart:type_name -> fleetwave.v1.Restart
-	100, // 79: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	101, // 80: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	103, // 81: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	22,  // 82: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	99,  // 83: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	97,  // 84: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	147, // 85: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	147, // 86: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	152, // 87: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	95,  // 88: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	89,  // 89: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
-	92,  // 90: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
-	92,  // 91: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
-	92,  // 92: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
-	92,  // 93: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
-	147, // 94: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
-	98,  // 95: fleetwave.v1.ServiceStatus.shortage:type_name -> fleetwave.v1.Shortage
-	93,  // 96: fleetwave.v1.ServiceStatus.absentees:type_name -> fleetwave.v1.Absentees
-	94,  // 97: fleetwave.v1.ServiceStatus.stragglers:type_name -> fleetwave.v1.Stragglers
-	153, // 98: fleetwave.v1.ServiceStatus.pins:type_name -> fleetwave.v1.PinStatus
-	92,  // 99: fleetwave.v1.ServiceStatus.drained:type_name -> fleetwave.v1.SomeHosts
-	92,  // 100: fleetwave.v1.ServiceStatus.awaiting_drain:type_name -> fleetwave.v1.SomeHosts
-	92,  // 101: fleetwave.v1.ServiceStatus.needed_replicas:type_name -> fleetwave.v1.SomeHosts
-	92,  // 102: fleetwave.v1.ServiceStatus.drain_waits_for:type_name -> fleetwave.v1.SomeHosts
-	52,  // 103: fleetwave.v1.ServiceStatus.hotfixes:type_name -> fleetwave.v1.HotfixStatus
-	138, // 104: fleetwave.v1.ServiceStatus.tryouts:type_name -> fleetwave.v1.Tryout
-	154, // 105: fleetwave.v1.ServiceStatus.fleet_freezes:type_name -> fleetwave.v1.FleetFreeze
-	92,  // 106: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	92,  // 107: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	92,  // 108: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	91,  // 109: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
-	90,  // 110: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
-	92,  // 111: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
-	92,  // 112: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
-	92,  // 113: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
-	92,  // 114: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
-	92,  // 115: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
-	92,  // 116: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
-	139, // 117: fleetwave.v1.Absentees.selector:type_name -> fleetwave.v1.Selector
-	92,  // 118: fleetwave.v1.Stragglers.hosts:type_name -> fleetwave.v1.SomeHosts
-	0,   // 119: fleetwave.v1.Stragglers.bottleneck:type_name -> fleetwave.v1.Bottleneck
-	96,  // 120: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	135, // 121: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	149, // 122: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	100, // 123: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	103, // 124: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	102, // 125: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	100, // 126: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	0,   // 127: fleetwave.v1.Flow.waits_for:type_name -> fleetwave.v1.Bottleneck
-	143, // 128: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	142, // 129: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	147, // 130: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	130, // 131: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	131, // 132: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	132, // 133: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	133, // 134: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	134, // 135: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	147, // 136: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	115, // 137: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	115, // 138: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	141, // 139: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
-	112, // 140: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	134, // 141: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	115, // 142: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	155, // 143: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	155, // 144: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	113, // 145: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	113, // 146: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	5,   // 147: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	17,  // 148: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	18,  // 149: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	23,  // 150: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	17,  // 151: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	17,  // 152: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	9,   // 153: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	12,  // 154: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	14,  // 155: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	25,  // 156: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	28,  // 157: fleetwave.v1.Control.GetStoresToAvoid:input_type -> fleetwave.v1.GetStoresToAvoidRequest
-	30,  // 158: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	31,  // 159: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	32,  // 160: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	33,  // 161: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	35,  // 162: fleetwave.v1.Control.FindTarget:input_type -> fleetwave.v1.FindTargetRequest
-	38,  // 163: fleetwave.v1.Control.PreviewRollback:input_type -> fleetwave.v1.RollbackRequest
-	38,  // 164: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	40,  // 165: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	41,  // 166: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	156, // 167: fleetwave.v1.Control.Restart:input_type -> fleetwave.v1.RestartRequest
-	39,  // 168: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	42,  // 169: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	56,  // 170: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	59,  // 171: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	55,  // 172: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	46,  // 173: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
-	46,  // 174: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
-	46,  // 175: fleetwave.v1.Control.AcceptTip:input_type -> fleetwave.v1.CommitOrder
-	47,  // 176: fleetwave.v1.Control.Pin:input_type -> fleetwave.v1.PinRequest
-	50,  // 177: fleetwave.v1.Control.Unpin:input_type -> fleetwave.v1.UnpinRequest
-	48,  // 178: fleetwave.v1.Control.Try:input_type -> fleetwave.v1.TryRequest
-	51,  // 179: fleetwave.v1.Control.Hotfix:input_type -> fleetwave.v1.HotfixRequest
-	157, // 180: fleetwave.v1.Control.SetVariables:input_type -> fleetwave.v1.SetVariablesRequest
-	158, // 181: fleetwave.v1.Control.FreezeFleet:input_type -> fleetwave.v1.FreezeFleetRequest
-	159, // 182: fleetwave.v1.Control.ThawFleet:input_type -> fleetwave.v1.ThawFleetRequest
-	160, // 183: fleetwave.v1.Control.GetFleetFreezes:input_type -> fleetwave.v1.GetFleetFreezesRequest
-	161, // 184: fleetwave.v1.Control.GetDeliveryReport:input_type -> fleetwave.v1.DeliveryReportRequest
-	45,  // 185: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	61,  // 186: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	162, // 187: fleetwave.v1.Control.ListEndpoints:input_type -> fleetwave.v1.ListEndpointsRequest
-	65,  // 188: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	67,  // 189: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	66,  // 190: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	163, // 191: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	164, // 192: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	70,  // 193: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	69,  // 194: fleetwave.v1.Control.FinishUpgrade:input_type -> fleetwave.v1.FinishUpgradeRequest
-	71,  // 195: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	165, // 196: fleetwave.v1.Control.ListEvents:input_type -> fleetwave.v1.ListEventsRequest
-	7,   // 197: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
-	77,  // 198: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	79,  // 199: fleetwave.v1.Control.HandOver:input_type -> fleetwave.v1.HandOverRequest
-	80,  // 200: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	78,  // 201: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	78,  // 202: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	82,  // 203: fleetwave.v1.Control.SetRecoveryKey:input_type -> fleetwave.v1.SetRecoveryKeyRequest
-	74,  // 204: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	76,  // 205: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	81,  // 206: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	83,  // 207: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
-	85,  // 208: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	86,  // 209: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	86,  // 210: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	104, // 211: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	166, // 212: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	167, // 213: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	107, // 214: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	110, // 215: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	15,  // 216: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	109, // 217: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	105, // 218: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
-	111, // 219: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	112, // 220: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	119, // 221: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	121, // 222: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	116, // 223: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	118, // 224: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	168, // 225: fleetwave.v1.Building.ReportTryout:input_type -> fleetwave.v1.TryoutReport
-	54,  // 226: fleetwave.v1.Building.ReportHotfix:input_type -> fleetwave.v1.HotfixReport
-	6,   // 227: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	4,   // 228: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	19,  // 229: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	24,  // 230: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	4,   // 231: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	4,   // 232: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	10,  // 233: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	13,  // 234: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	4,   // 235: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	26,  // 236: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	29,  // 237: fleetwave.v1.Control.GetStoresToAvoid:output_type -> fleetwave.v1.GetStoresToAvoidResponse
-	169, // 238: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	145, // 239: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	145, // 240: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	34,  // 241: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	36,  // 242: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
-	170, // 243: fleetwave.v1.Control.PreviewRollback:output_type -> fleetwave.v1.RollbackPreview
-	145, // 244: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	4,   // 245: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	145, // 246: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	171, // 247: fleetwave.v1.Control.Restart:output_type -> fleetwave.v1.RestartResponse
-	145, // 248: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	43,  // 249: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	58,  // 250: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	60,  // 251: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	4,   // 252: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	4,   // 253: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
-	4,   // 254: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
-	4,   // 255: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
-	4,   // 256: fleetwave.v1.Control.Pin:output_type -> fleetwave.v1.Done
-	4,   // 257: fleetwave.v1.Control.Unpin:output_type -> fleetwave.v1.Done
-	49,  // 258: fleetwave.v1.Control.Try:output_type -> fleetwave.v1.TryResponse
-	4,   // 259: fleetwave.v1.Control.Hotfix:output_type -> fleetwave.v1.Done
-	172, // 260: fleetwave.v1.Control.SetVariables:output_type -> fleetwave.v1.SetVariablesResponse
-	4,   // 261: fleetwave.v1.Control.FreezeFleet:output_type -> fleetwave.v1.Done
-	4,   // 262: fleetwave.v1.Control.ThawFleet:output_type -> fleetwave.v1.Done
-	173, // 263: fleetwave.v1.Control.GetFleetFreezes:output_type -> fleetwave.v1.FleetFreezes
-	174, // 264: fleetwave.v1.Control.GetDeliveryReport:output_type -> fleetwave.v1.DeliveryReport
-	4,   // 265: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	62,  // 266: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	175, // 267: fleetwave.v1.Control.ListEndpoints:output_type -> fleetwave.v1.ListEndpointsResponse
-	143, // 268: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	68,  // 269: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	4,   // 270: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	4,   // 271: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	176, // 272: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	4,   // 273: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	4,   // 274: fleetwave.v1.Control.FinishUpgrade:output_type -> fleetwave.v1.Done
-	72,  // 275: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	177, // 276: fleetwave.v1.Control.ListEvents:output_type -> fleetwave.v1.ListEventsResponse
-	8,   // 277: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
-	4,   // 278: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	4,   // 279: fleetwave.v1.Control.HandOver:output_type -> fleetwave.v1.Done
-	81,  // 280: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	4,   // 281: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	4,   // 282: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	4,   // 283: fleetwave.v1.Control.SetRecoveryKey:output_type -> fleetwave.v1.Done
-	75,  // 284: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	4,   // 285: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	84,  // 286: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	19,  // 287: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
-	4,   // 288: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	87,  // 289: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	87,  // 290: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	108, // 291: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	178, // 292: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	108, // 293: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	108, // 294: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	142, // 295: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	16,  // 296: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	4,   // 297: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	106, // 298: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
-	4,   // 299: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	114, // 300: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	120, // 301: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	4,   // 302: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	117, // 303: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	4,   // 304: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	4,   // 305: fleetwave.v1.Building.ReportTryout:output_type -> fleetwave.v1.Done
-	4,   // 306: fleetwave.v1.Building.ReportHotfix:output_type -> fleetwave.v1.Done
-	227, // [227:307] is the sub-list for method output_type
-	147, // [147:227] is the sub-list for method input_type
-	147, // [147:147] is the sub-list for extension type_name
-	147, // [147:147] is the sub-list for extension extendee
-	0,   // [0:147] is the sub-list for field type_name
+	136, // 7: fleetwave.v1.GetServiceResponse.single_run:type_name -> fleetwave.v1.SingleRun
+	21,  // 8: fleetwave.v1.GetServiceResponse.goal:type_name -> fleetwave.v1.GoalView
+	137, // 9: fleetwave.v1.GetServiceResponse.restart:type_name -> fleetwave.v1.Restart
+	22,  // 10: fleetwave.v1.GetServiceResponse.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	95,  // 11: fleetwave.v1.GetServiceResponse.stages:type_name -> fleetwave.v1.StageStatus
+	20,  // 12: fleetwave.v1.GetServiceResponse.barred:type_name -> fleetwave.v1.BarredBuild
+	115, // 13: fleetwave.v1.GetServiceResponse.held:type_name -> fleetwave.v1.Change
+	138, // 14: fleetwave.v1.GetServiceResponse.earlier_releases:type_name -> fleetwave.v1.Release
+	53,  // 15: fleetwave.v1.GetServiceResponse.hotfixes:type_name -> fleetwave.v1.Hotfix
+	53,  // 16: fleetwave.v1.GetServiceResponse.hotfix_for_builders:type_name -> fleetwave.v1.Hotfix
+	139, // 17: fleetwave.v1.GetServiceResponse.tryouts:type_name -> fleetwave.v1.Tryout
+	139, // 18: fleetwave.v1.GetServiceResponse.tryouts_to_build:type_name -> fleetwave.v1.Tryout
+	140, // 19: fleetwave.v1.GoalView.hosts:type_name -> fleetwave.v1.Selector
+	138, // 20: fleetwave.v1.GoalView.stable:type_name -> fleetwave.v1.Release
+	138, // 21: fleetwave.v1.GoalView.fallback:type_name -> fleetwave.v1.Release
+	138, // 22: fleetwave.v1.GoalView.candidate:type_name -> fleetwave.v1.Release
+	141, // 23: fleetwave.v1.GoalView.stage:type_name -> fleetwave.v1.Stage
+	19,  // 24: fleetwave.v1.ListServicesResponse.services:type_name -> fleetwave.v1.GetServiceResponse
+	142, // 25: fleetwave.v1.RegisterBuildRequest.tree:type_name -> fleetwave.v1.Tree
+	143, // 26: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
+	144, // 27: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
+	145, // 28: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
+	146, // 29: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	38,  // 30: fleetwave.v1.FindTargetRequest.rollback:type_name -> fleetwave.v1.RollbackRequest
+	41,  // 31: fleetwave.v1.FindTargetRequest.steer:type_name -> fleetwave.v1.SteerRequest
+	39,  // 32: fleetwave.v1.FindTargetRequest.approve:type_name -> fleetwave.v1.ApproveRequest
+	17,  // 33: fleetwave.v1.FindTargetRequest.thaw:type_name -> fleetwave.v1.ServiceOrder
+	40,  // 34: fleetwave.v1.FindTargetRequest.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	37,  // 35: fleetwave.v1.FindTargetResponse.target:type_name -> fleetwave.v1.OrderTarget
+	1,   // 36: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
+	147, // 37: fleetwave.v1.GetCommitResponse.awaited:type_name -> fleetwave.v1.Awaited
+	148, // 38: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	43,  // 39: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
+	148, // 40: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	44,  // 41: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
+	92,  // 42: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
+	92,  // 43: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
+	149, // 44: fleetwave.v1.GetCommitResponse.reason:type_name -> fleetwave.v1.CommitState.Reason
+	98,  // 45: fleetwave.v1.GetCommitResponse.shortage:type_name -> fleetwave.v1.Shortage
+	139, // 46: fleetwave.v1.GetCommitResponse.tryout:type_name -> fleetwave.v1.Tryout
+	140, // 47: fleetwave.v1.PinRequest.hosts:type_name -> fleetwave.v1.Selector
+	140, // 48: fleetwave.v1.TryRequest.among:type_name -> fleetwave.v1.Selector
+	140, // 49: fleetwave.v1.UnpinRequest.hosts:type_name -> fleetwave.v1.Selector
+	135, // 50: fleetwave.v1.Hotfix.ordered:type_name -> fleetwave.v1.Stamp
+	148, // 51: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	57,  // 52: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
+	150, // 53: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	140, // 54: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	63,  // 55: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	144, // 56: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	64,  // 57: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	2,   // 58: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
+	123, // 59: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	140, // 60: fleetwave.v1.ChangeNodeRequest.hosts:type_name -> fleetwave.v1.Selector
+	151, // 61: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	140, // 62: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	152, // 63: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	73,  // 64: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	135, // 65: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	144, // 66: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	124, // 67: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
+	125, // 68: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	126, // 69: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	127, // 70: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	128, // 71: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
+	129, // 72: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	3,   // 73: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	144, // 74: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	143, // 75: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
+	88,  // 76: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	136, // 77: fleetwave.v1.ServiceStatus.single_run:type_name -> fleetwave.v1.SingleRun
+	135, // 78: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	146, // 79: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	137, // 80: fleetwave.v1.ServiceStatus.restart:type_name -> fleetwave.v1.Restart
+	100, // 81: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	101, // 82: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	103, // 83: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	22,  // 84: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	99,  // 85: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	97,  // 86: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	148, // 87: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	148, // 88: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	153, // 89: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	95,  // 90: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	89,  // 91: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
+	92,  // 92: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
+	92,  // 93: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
+	92,  // 94: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
+	92,  // 95: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
+	148, // 96: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
+	98,  // 97: fleetwave.v1.ServiceStatus.shortage:type_name -> fleetwave.v1.Shortage
+	93,  // 98: fleetwave.v1.ServiceStatus.absentees:type_name -> fleetwave.v1.Absentees
+	94,  // 99: fleetwave.v1.ServiceStatus.stragglers:type_name -> fleetwave.v1.Stragglers
+	154, // 100: fleetwave.v1.ServiceStatus.pins:type_name -> fleetwave.v1.PinStatus
+	92,  // 101: fleetwave.v1.ServiceStatus.drained:type_name -> fleetwave.v1.SomeHosts
+	92,  // 102: fleetwave.v1.ServiceStatus.awaiting_drain:type_name -> fleetwave.v1.SomeHosts
+	92,  // 103: fleetwave.v1.ServiceStatus.needed_replicas:type_name -> fleetwave.v1.SomeHosts
+	92,  // 104: fleetwave.v1.ServiceStatus.drain_waits_for:type_name -> fleetwave.v1.SomeHosts
+	52,  // 105: fleetwave.v1.ServiceStatus.hotfixes:type_name -> fleetwave.v1.HotfixStatus
+	139, // 106: fleetwave.v1.ServiceStatus.tryouts:type_name -> fleetwave.v1.Tryout
+	155, // 107: fleetwave.v1.ServiceStatus.fleet_freezes:type_name -> fleetwave.v1.FleetFreeze
+	92,  // 108: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	92,  // 109: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	92,  // 110: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	91,  // 111: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
+	90,  // 112: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
+	92,  // 113: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
+	92,  // 114: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
+	92,  // 115: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
+	92,  // 116: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
+	92,  // 117: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
+	92,  // 118: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
+	140, // 119: fleetwave.v1.Absentees.selector:type_name -> fleetwave.v1.Selector
+	92,  // 120: fleetwave.v1.Stragglers.hosts:type_name -> fleetwave.v1.SomeHosts
+	0,   // 121: fleetwave.v1.Stragglers.bottleneck:type_name -> fleetwave.v1.Bottleneck
+	96,  // 122: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	135, // 123: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	150, // 124: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	100, // 125: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	103, // 126: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	102, // 127: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	100, // 128: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	0,   // 129: fleetwave.v1.Flow.waits_for:type_name -> fleetwave.v1.Bottleneck
+	144, // 130: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	143, // 131: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	148, // 132: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	130, // 133: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	131, // 134: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	132, // 135: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	133, // 136: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	134, // 137: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	148, // 138: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	115, // 139: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	115, // 140: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	142, // 141: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
+	112, // 142: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	134, // 143: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	115, // 144: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	156, // 145: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	156, // 146: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	113, // 147: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	113, // 148: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	5,   // 149: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	17,  // 150: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	18,  // 151: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	23,  // 152: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	17,  // 153: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	17,  // 154: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	9,   // 155: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	12,  // 156: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	14,  // 157: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	25,  // 158: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	28,  // 159: fleetwave.v1.Control.GetStoresToAvoid:input_type -> fleetwave.v1.GetStoresToAvoidRequest
+	30,  // 160: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	31,  // 161: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	32,  // 162: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	33,  // 163: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	35,  // 164: fleetwave.v1.Control.FindTarget:input_type -> fleetwave.v1.FindTargetRequest
+	38,  // 165: fleetwave.v1.Control.PreviewRollback:input_type -> fleetwave.v1.RollbackRequest
+	157, // 166: fleetwave.v1.Control.Resolve:input_type -> fleetwave.v1.ResolveRequest
+	38,  // 167: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	40,  // 168: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	41,  // 169: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	158, // 170: fleetwave.v1.Control.Restart:input_type -> fleetwave.v1.RestartRequest
+	39,  // 171: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	42,  // 172: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	56,  // 173: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	59,  // 174: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	55,  // 175: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	46,  // 176: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
+	46,  // 177: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
+	46,  // 178: fleetwave.v1.Control.AcceptTip:input_type -> fleetwave.v1.CommitOrder
+	47,  // 179: fleetwave.v1.Control.Pin:input_type -> fleetwave.v1.PinRequest
+	50,  // 180: fleetwave.v1.Control.Unpin:input_type -> fleetwave.v1.UnpinRequest
+	48,  // 181: fleetwave.v1.Control.Try:input_type -> fleetwave.v1.TryRequest
+	51,  // 182: fleetwave.v1.Control.Hotfix:input_type -> fleetwave.v1.HotfixRequest
+	159, // 183: fleetwave.v1.Control.SetVariables:input_type -> fleetwave.v1.SetVariablesRequest
+	160, // 184: fleetwave.v1.Control.FreezeFleet:input_type -> fleetwave.v1.FreezeFleetRequest
+	161, // 185: fleetwave.v1.Control.ThawFleet:input_type -> fleetwave.v1.ThawFleetRequest
+	162, // 186: fleetwave.v1.Control.GetFleetFreezes:input_type -> fleetwave.v1.GetFleetFreezesRequest
+	163, // 187: fleetwave.v1.Control.GetDeliveryReport:input_type -> fleetwave.v1.DeliveryReportRequest
+	45,  // 188: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	61,  // 189: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	164, // 190: fleetwave.v1.Control.ListEndpoints:input_type -> fleetwave.v1.ListEndpointsRequest
+	65,  // 191: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	67,  // 192: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	66,  // 193: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	165, // 194: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	166, // 195: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	70,  // 196: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	69,  // 197: fleetwave.v1.Control.FinishUpgrade:input_type -> fleetwave.v1.FinishUpgradeRequest
+	71,  // 198: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	167, // 199: fleetwave.v1.Control.ListEvents:input_type -> fleetwave.v1.ListEventsRequest
+	7,   // 200: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
+	77,  // 201: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	79,  // 202: fleetwave.v1.Control.HandOver:input_type -> fleetwave.v1.HandOverRequest
+	80,  // 203: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	78,  // 204: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	78,  // 205: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	82,  // 206: fleetwave.v1.Control.SetRecoveryKey:input_type -> fleetwave.v1.SetRecoveryKeyRequest
+	74,  // 207: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	76,  // 208: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	81,  // 209: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	83,  // 210: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
+	85,  // 211: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	86,  // 212: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	86,  // 213: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	104, // 214: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	168, // 215: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	169, // 216: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	107, // 217: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	110, // 218: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	15,  // 219: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	109, // 220: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	105, // 221: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
+	111, // 222: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	112, // 223: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	119, // 224: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	121, // 225: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	116, // 226: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	118, // 227: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	170, // 228: fleetwave.v1.Building.ReportTryout:input_type -> fleetwave.v1.TryoutReport
+	54,  // 229: fleetwave.v1.Building.ReportHotfix:input_type -> fleetwave.v1.HotfixReport
+	6,   // 230: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	4,   // 231: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	19,  // 232: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	24,  // 233: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	4,   // 234: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	4,   // 235: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	10,  // 236: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	13,  // 237: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	4,   // 238: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	26,  // 239: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	29,  // 240: fleetwave.v1.Control.GetStoresToAvoid:output_type -> fleetwave.v1.GetStoresToAvoidResponse
+	171, // 241: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	146, // 242: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	146, // 243: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	34,  // 244: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	36,  // 245: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
+	172, // 246: fleetwave.v1.Control.PreviewRollback:output_type -> fleetwave.v1.RollbackPreview
+	4,   // 247: fleetwave.v1.Control.Resolve:output_type -> fleetwave.v1.Done
+	146, // 248: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	4,   // 249: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	146, // 250: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	173, // 251: fleetwave.v1.Control.Restart:output_type -> fleetwave.v1.RestartResponse
+	146, // 252: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	43,  // 253: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	58,  // 254: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	60,  // 255: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	4,   // 256: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	4,   // 257: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
+	4,   // 258: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
+	4,   // 259: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
+	4,   // 260: fleetwave.v1.Control.Pin:output_type -> fleetwave.v1.Done
+	4,   // 261: fleetwave.v1.Control.Unpin:output_type -> fleetwave.v1.Done
+	49,  // 262: fleetwave.v1.Control.Try:output_type -> fleetwave.v1.TryResponse
+	4,   // 263: fleetwave.v1.Control.Hotfix:output_type -> fleetwave.v1.Done
+	174, // 264: fleetwave.v1.Control.SetVariables:output_type -> fleetwave.v1.SetVariablesResponse
+	4,   // 265: fleetwave.v1.Control.FreezeFleet:output_type -> fleetwave.v1.Done
+	4,   // 266: fleetwave.v1.Control.ThawFleet:output_type -> fleetwave.v1.Done
+	175, // 267: fleetwave.v1.Control.GetFleetFreezes:output_type -> fleetwave.v1.FleetFreezes
+	176, // 268: fleetwave.v1.Control.GetDeliveryReport:output_type -> fleetwave.v1.DeliveryReport
+	4,   // 269: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	62,  // 270: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	177, // 271: fleetwave.v1.Control.ListEndpoints:output_type -> fleetwave.v1.ListEndpointsResponse
+	144, // 272: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	68,  // 273: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	4,   // 274: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	4,   // 275: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	178, // 276: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	4,   // 277: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	4,   // 278: fleetwave.v1.Control.FinishUpgrade:output_type -> fleetwave.v1.Done
+	72,  // 279: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	179, // 280: fleetwave.v1.Control.ListEvents:output_type -> fleetwave.v1.ListEventsResponse
+	8,   // 281: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
+	4,   // 282: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	4,   // 283: fleetwave.v1.Control.HandOver:output_type -> fleetwave.v1.Done
+	81,  // 284: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	4,   // 285: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	4,   // 286: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	4,   // 287: fleetwave.v1.Control.SetRecoveryKey:output_type -> fleetwave.v1.Done
+	75,  // 288: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	4,   // 289: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	84,  // 290: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	19,  // 291: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
+	4,   // 292: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	87,  // 293: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	87,  // 294: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	108, // 295: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	180, // 296: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	108, // 297: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	108, // 298: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	143, // 299: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	16,  // 300: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	4,   // 301: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	106, // 302: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
+	4,   // 303: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	114, // 304: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	120, // 305: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	4,   // 306: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	117, // 307: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	4,   // 308: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	4,   // 309: fleetwave.v1.Building.ReportTryout:output_type -> fleetwave.v1.Done
+	4,   // 310: fleetwave.v1.Building.ReportHotfix:output_type -> fleetwave.v1.Done
+	230, // [230:311] is the sub-list for method output_type
+	149, // [149:230] is the sub-list for method input_type
+	149, // [149:149] is the sub-list for extension type_name
+	149, // [149:149] is the sub-list for extension extendee
+	0,   // [0:149] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -12047,6 +12096,7 @@ func file_control_proto_init() {
 	if File_control_proto != nil {
 		return
 	}
+	file_once_proto_init()
 	file_after_proto_init()
 	file_commitstate_proto_init()
 	file_access_proto_init()
