@@ -32,3 +32,18 @@ The index of a tryout's ending stays in its own record. In the service's, a bare
 
 - The first version matched a tryout's track against the service's selector, so it had every host. With `max_unavailable`, the assignment of its waiting hosts then took in the whole fleet. `explore --with tryouts` showed that in 7 of its first 30 seeds.
 - **A wrong guess:** that a rollback need end only the tryouts whose hosts held the rejected release. `explore` objected in 2 of 60 seeds, where a tryout had started during the rollout that was then rolled back. Its ref may well be on top of that commit, so such a rollback now ends every tryout, as it ends the canaries' rounds.
+- The script passed three times and then failed: a tryout named its hosts in the order in which they had enrolled.
+
+## On real processes
+
+Eighteen hosts ran on four cores of a machine with a load of about 60, so the times are only rough. Each host had a client, the train shipped one commit after another under `traffic: judge` and
+`max_unavailable: 4`, and a builder with `--build-user` built `refs/pull/88/head`, which failed every request. That tryout ended 10 s after its order. A sound one then passed, although the leader was killed during it.
+Of 68,878 requests, 495 failed, all of them on the bad build's two hosts and within 8 s.
+
+But a sound commit of the train's was barred for its traffic in that run, in a last wave and just as the bad tryout's hosts came back. The run did not keep the verdict's figures. A status from a moment earlier showed slow requests and
+no control, and the machine was overloaded. Without a control that bars nothing. The likely cause is that the two hosts had just started the stable release, were no worse than before, and so counted as a control.
+Hosts in a tryout's group are therefore nobody's control now. In one more run, with a load of 33, every commit shipped: in 11 s without tryouts and in 11 to 16 s with them. Of 62,004 requests, 509 failed, all on the bad build.
+
+## Cost
+
+`BenchmarkTryouts` has 120,000 hosts. On that busy machine a step of the leader took 0.9 µs without tryouts, 65 µs with four that ran on 100 hosts each, and 1.8 µs once those had ended.

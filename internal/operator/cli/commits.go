@@ -154,6 +154,10 @@ func stageName(stage string) string { return strings.ReplaceAll(stage, "_", " ")
 func (a *app) printCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
 	commit := found.Commit
 	t := newTable()
+	if found.Tryout != nil {
+		a.printTried(found)
+		return
+	}
 	t.addf("Commit", "%s of %s: %s (%s)", short(commit.GetId()), found.Service, commit.GetSubject(), commit.GetAuthor())
 	label := "Stage"
 	for line := range strings.Lines(stageName(found.Stage) + ": " + found.Explanation) {

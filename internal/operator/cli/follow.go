@@ -195,6 +195,8 @@ func (a *app) printEnding(r *api.Rollout, view *progress) error {
 func describeEnding(r *api.Rollout) string {
 	if fleet.IsRestart(r) {
 		return describeRestartEnding(r)
+	} else if r.TryoutOf != "" {
+		return fmt.Sprintf("After %s, the %s", between(r.Accepted, r.Ending.Ended), tryoutOutcome(r))
 	}
 	took, withheld := between(r.Accepted, r.Ending.Ended), ""
 	if r.SettingsWithheld {

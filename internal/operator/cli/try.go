@@ -98,6 +98,15 @@ func (a *app) awaitTryout(ctx context.Context, service, id string) (*api.Tryout,
 	return nil, &exitError{ExitUnknown, fmt.Errorf("interrupted, and the tryout goes on: to end it, run `fleetwave try %s %s --end`", service, id)}
 }
 
+// printTried is the answer of `where` about a commit that is not on the branch.
+func (a *app) printTried(found *api.GetCommitResponse) {
+	t := newTable()
+	t.addf("Commit", "%s of %s", short(found.Commit.GetId()), found.Service)
+	t.add("Stage", found.Stage+": "+found.Explanation)
+	t.add("Live on", liveOn(found))
+	a.printf("%s", t)
+}
+
 // tryoutOutcome is outcome for the rollout of a tryout.
 func tryoutOutcome(r *api.Rollout) string {
 	switch subject := "tryout of " + r.TryoutOf; {
@@ -106,7 +115,7 @@ func tryoutOutcome(r *api.Rollout) string {
 	case r.Ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED:
 		return subject + " passed on " + count(r.HostCount, "host")
 	default:
-		return subject + " rolled back: " + r.Ending.Reason
+		return subject + " was rolled back: " + r.Ending.Reason
 	}
 }
 

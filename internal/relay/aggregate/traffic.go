@@ -56,12 +56,14 @@ func (r *Relay) takeTraffic(now time.Duration, h *Host, reports []*api.HostTraff
 }
 
 // score adds a host's report to each comparison that it takes part in. A host that serves the stable release, such as an
-// idle canary, is a control for every candidate.
+// idle canary, is a control for every candidate. One that is on its way into or out of a tryout is none: it has had that release for only a
+// part of the time, and would seem to have been spared whatever has slowed the others.
 func (p *part) score(now time.Duration, t *api.HostTraffic) {
 	goal, earlier := p.service.goal, p.scores
 	p.scores = nil
+	inTryout := fleet.IsTryoutGroup(p.sentAssignment.GetGroup())
 	for _, candidate := range p.service.candidates {
-		if t.Rollout != candidate && !isControl(goal, candidate, t.Release) {
+		if t.Rollout != candidate && (inTryout || !isControl(goal, candidate, t.Release)) {
 			continue
 		}
 		i := slices.IndexFunc(earlier, func(s hostScore) bool { return s.candidate == candidate && s.serves == t.Rollout })
