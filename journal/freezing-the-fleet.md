@@ -17,3 +17,9 @@ is thawed or created. So the two kinds of freeze outlast each other, with no lis
 - **Nobody is there to answer when a freeze ends by itself.** `thaw` asks before it lets a commit replace a build that was shipped by hand. So such a service stays frozen, if the build came during the freeze.
 - **The flag is `--fleet`.** `thaw --all` already means "the freezes of all operators", and `thaw $SERVICE --all` with an empty variable must not thaw everything.
 - **One service cannot be thawed out of it.** Its own team could then undo the order of whoever answers for the fleet. An order with `--despite-freeze` is recorded as such.
+
+## What it costs
+
+These were taken on a busy machine, on four cores. With nine hosts and one service, `freeze --fleet` and `thaw --fleet` each took 0.04 s. With 5,000 more services that had never
+shipped, they took 0.8 and 1.2 s, and 1.3 s. The rules alone take 0.6 s for 5,000 services with 100 commits each (`go test ./internal/control/state -bench FreezingTheFleet`), most of it
+to judge their branches again. The leader decides nothing else meanwhile. It has not been timed with 120,000 hosts, each of which gets a new goal for each of its services.

@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -119,4 +121,31 @@ func TestAFreezeOfTheFleetOutlastsARestore(t *testing.T) {
 	keptAndThawed(l, restoredAfter(l, func() { l.Must(rollback()) }))
 	l.Must(fleetThaw(l, false))
 	wantFrozenFor(l, "rolled back before the restore")
+}
+
+// Each of 5,000 services has shipped 100 commits.
+func BenchmarkFreezingTheFleet(b *testing.B) {
+	l := New(b, 3, nil)
+	for i := range 100 {
+		id := fmt.Sprint("c", i)
+		l.Merge(id)
+		l.Built(id)
+		shipByTrain(l, id)
+	}
+	encoded, _ := l.Snapshot()
+	data, _ := state.Parse(encoded)
+	for i := range 5000 {
+		record := proto.CloneOf(data.Services[0])
+		record.Spec.Name = fmt.Sprintf("service-%04d", i)
+		data.Services = append(data.Services, record)
+	}
+	s := state.Load(data)
+	s.Derive()
+	for b.Loop() {
+		s.Data().FleetFreezes = nil
+		cmd := fleetFreeze("ann", 0)
+		if cmd.At = l.Stamp(); s.Apply(s.Index()+1, cmd).Err != nil {
+			b.Fatal("it was refused")
+		}
+	}
 }

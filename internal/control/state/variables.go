@@ -29,7 +29,7 @@ func (s *State) setVariables(svc *Service, cmd *api.Command, order *api.SetVaria
 		return 0, s.keeper(svc).CheckNoLoss(cmd)
 	case s.Version() < variablesFrom:
 		return 0, rejection.Conflictf("variables can be set once every controller has been upgraded")
-	case svc.Name() == fleet.AgentService || len(svc.Spec.Run.Command) == 0 && svc.Spec.Run.Runtime != api.Run_RUNTIME_CONTAINER:
+	case svc.Name() == fleet.AgentService || len(svc.Spec.Run.GetCommand()) == 0 && svc.Spec.Run.GetRuntime() != api.Run_RUNTIME_CONTAINER:
 		return 0, rejection.Invalidf("%s has no variables to set", svc.Name())
 	case len(names) == 0 || len(slices.Compact(slices.Sorted(slices.Values(names)))) < len(names):
 		return 0, rejection.Invalidf("name at least one variable, and each only once")
