@@ -13,14 +13,18 @@ import (
 // This file keeps a service behind those that it comes after: no host is given a tree that has an awaited commit. It reads only the
 // service's own record, into which earlier.go copies what the others have done. See journal/order-between-services.md.
 
-// deriveAwaited lists the commits that have a note.
+// deriveAwaited lists the commits that have a note, and those that could get one.
 func (br Editor) deriveAwaited() {
-	if br.awaited = nil; len(br.Spec.After) == 0 {
+	if br.awaited, br.mayAwait = nil, nil; len(br.Spec.After) == 0 {
 		return
 	}
+	stable := br.ContentsOf(br.hosts.Stable())
 	for _, c := range br.Commits {
 		if c.Awaited != nil {
 			br.awaited = append(br.awaited, c)
+		}
+		if c.Awaited != nil || c.HoldOrder.GetInherited() || !stable.Has(c) {
+			br.mayAwait = append(br.mayAwait, c)
 		}
 	}
 }

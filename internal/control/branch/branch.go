@@ -38,8 +38,8 @@ type Branch struct {
 	// needed has the entries without whose builds the train or the search cannot go on.
 	needed    map[*judge.Entry]bool
 	reversals []reversal
-	// awaited has the commits that an earlier service keeps from the hosts, oldest first.
-	awaited []*api.Commit
+	// awaited has the commits that an earlier service keeps from the hosts, oldest first. mayAwait adds those that it could.
+	awaited, mayAwait []*api.Commit
 	// nextToRun is set only with run.once.
 	nextToRun *judge.Entry
 }

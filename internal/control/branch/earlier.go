@@ -129,10 +129,14 @@ func (br Editor) NoteEarlier(earlier []*Branch, withdrawn map[string]bool) (chan
 		views[i] = other.viewFor(br.Branch)
 	}
 	stable, window := br.ContentsOf(br.hosts.Stable()), br.window()
-	for i, c := range slices.Backward(br.Commits) {
+	commits := br.mayAwait
+	if len(withdrawn) > 0 || len(earlier) == 0 {
+		commits = br.Commits
+	}
+	for _, c := range slices.Backward(commits) {
 		var awaited *api.Awaited
 		wasWithdrawn := c.Awaited.GetWithdrawn() || withdrawn[c.Id]
-		outOfReach := i < len(br.Commits)-len(window) && br.isLeftBehind(c, window[0])
+		outOfReach := c.Seq < window[0].Seq && br.isLeftBehind(c, window[0])
 		// What hosts have already is not awaited, even if `after` is newer, or a rollback has left this service alone.
 		if stable.Has(c) && wasWithdrawn || !stable.Has(c) && !outOfReach {
 			awaited = br.awaitedInAny(views, c)
@@ -147,7 +151,9 @@ func (br Editor) NoteEarlier(earlier []*Branch, withdrawn map[string]bool) (chan
 		}
 		changed = br.inheritHold(c) || changed
 	}
-	br.deriveAwaited()
+	if changed {
+		br.deriveAwaited()
+	}
 	return changed
 }
 

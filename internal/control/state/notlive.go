@@ -25,9 +25,10 @@ func (svc *Service) CommitsNotYetLive() (commits []*api.Commit) {
 	return commits
 }
 
-// OldestWaitingCommit returns the oldest of those that wait for the first stage, or nil. A gate takes as long as its stage asks for.
+// OldestWaitingCommit returns the oldest of those that wait for the first stage, or nil. A gate takes as long as its stage asks for,
+// and a wait for an earlier service counts only there.
 func (svc *Service) OldestWaitingCommit() *api.Commit {
-	if oldest := lists.At(svc.CommitsNotYetLive(), 0); oldest.GetShippedIn() == "" {
+	if oldest := lists.At(svc.CommitsNotYetLive(), 0); oldest.GetShippedIn() == "" && svc.AwaitedBy(svc.Line().Entry(oldest)) == nil {
 		return oldest
 	}
 	return nil

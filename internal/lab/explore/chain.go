@@ -57,13 +57,17 @@ func (w *run) playChain() {
 
 func (c *chain) populate() {
 	var labels []map[string]string
+	canaries, builders := 2, 2
+	if c.has[SlowBuilds] { // Probes take three groups.
+		canaries, builders = 8, 8
+	}
 	for _, service := range chainServices {
 		labels = append(labels, slices.Repeat([]map[string]string{{"tier": service}}, 3)...)
 		if c.has[Canaries] && service != migration {
-			labels = append(labels, slices.Repeat([]map[string]string{{"tier": service, "canary": "yes"}}, 2)...)
+			labels = append(labels, slices.Repeat([]map[string]string{{"tier": service, "canary": "yes"}}, canaries)...)
 		}
 	}
-	size := fleetSize{controllers: pick(c.run, []int{3, 5}), relays: 2, hosts: len(labels), builders: 2, labels: labels}
+	size := fleetSize{controllers: pick(c.run, []int{3, 5}), relays: 2, hosts: len(labels), builders: builders, labels: labels}
 	size.repository, size.services = chainRepository{repository{c.run}, c}, chainServices
 	c.startFleet(size, func() (err error) {
 		for i, name := range chainServices {

@@ -14,6 +14,7 @@ import (
 // What a chain counts besides.
 const (
 	InheritedHolds    = "holds inherited from an earlier service"
+	ProbesInOrder     = "probes that ran after an earlier service"
 	FollowedRollbacks = "rollbacks that followed an earlier service's"
 )
 
@@ -74,6 +75,9 @@ func (k *chainChecker) Committed(cmd *api.Command, result state.Result) {
 	}
 	for _, round := range svc.CanaryRounds {
 		for _, side := range round.Sides {
+			if side.Run.Probe && !k.admitted[side.Release.Rollout] {
+				k.w.counts[ProbesInOrder]++
+			}
 			k.checkAdmission(svc, side.Release, false)
 		}
 	}

@@ -15,6 +15,12 @@ func (c *chain) keepActing() {
 		return
 	}
 	c.after(c.between(0, 6*time.Second), c.keepActing)
+	if c.has[SlowBuilds] { // Only a crowded branch gets probes.
+		c.mergeSomething(c.source.head)
+		if c.chance(0.8) {
+			return
+		}
+	}
 	service, recent := pick(c.run, chainServices), c.source.commits[pick(c.run, c.source.branch[max(0, len(c.source.branch)-4):])]
 	switch draw := c.Random.IntN(20); {
 	case draw < 9:

@@ -2,6 +2,7 @@ package explore
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -44,6 +45,9 @@ func (r chainRepository) Describe(service string, seen *api.Commit) {
 
 func (r chainRepository) Build(job *world.Job) {
 	done, leftOut := &api.FinishCommitRequest{}, r.source.lookUp(job.Without)
+	if strings.HasSuffix(job.ID, fleet.ProbeSuffix) {
+		r.counts[Probes]++
+	}
 	compile := func(tip string, leftOut []*commit) (build, failure string) {
 		tree, _ := r.source.buildWithout(r.source.commits[tip], leftOut) // No commits conflict.
 		b := r.chain.buildFor(job.Service, tree)
@@ -63,7 +67,7 @@ func (r chainRepository) Build(job *world.Job) {
 	if done.Build, done.Failure = compile(job.Tip, leftOut); len(leftOut) > 0 {
 		done.BuiltFrom = "own-" + fleet.Short(done.Build)
 	}
-	r.after(r.between(500*ms, 3000*ms), func() {
+	r.after(r.pace.compile+r.between(500*ms, 3000*ms), func() {
 		r.chain.send(job.Service, job.Finish(done))
 		job.End()
 	})

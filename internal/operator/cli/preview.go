@@ -76,6 +76,9 @@ func (a *app) noteFollowers(ctx context.Context, request *api.RollbackRequest) {
 	var followers []*api.RollbackPreview_Service
 	bestEffort(ctx, func(ctx context.Context) error {
 		preview, err := a.client.PreviewRollback(ctx, request)
+		if err == nil {
+			a.preparations++ // Its request has a key, like an order's.
+		}
 		if len(preview.GetServices()) > 1 {
 			followers = preview.Services[1:]
 		}
