@@ -73,3 +73,14 @@ All of the above is the set-aside version, 0a591e6a. These things were done diff
 The first 40 seeds of `explore --with order` had 15 violations, and none was a fault of the order. Three were the checker's old rule about reverted commits.
 The others were waits for a person that the simulated operator did not know: a commit that needs a reverted one, at the train and at a gate.
 One later seed stalled in the judge, with a fix that depends on both a barred commit and one that does not build.
+
+`BenchmarkAServiceWithFollowers` has 2,000 commits in each service. These times are from a busy machine.
+
+| Followers | A merge | A preview of a rollback |
+|---|---|---|
+| 0 | under 1 ms | 3 to 6 ms |
+| 10 | under 1 ms | 45 to 100 ms |
+| 500 | 3.6 ms | 2.2 s |
+
+With 500 a merge took 150 ms, until notes were renewed only for the commits that the stable release lacks.
+A preview copies every follower's record under the leader's lock, and `rollback` asks for one first. With hundreds of followers it should copy them a few at a time.
