@@ -7183,8 +7183,11 @@ func (x *StatusResponse) GetFleetMs() int64 {
 }
 
 type ServiceStatus struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For a data service, the services that may read it. For a program, each data service that it reads and how, in words.
+	Readers []string `protobuf:"bytes,10700,rep,name=readers,proto3" json:"readers,omitempty"`
+	Reads   []string `protobuf:"bytes,10701,rep,name=reads,proto3" json:"reads,omitempty"`
+	Service string   `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	// The services that it comes after, and in words the first of those that come after it.
 	After     []string `protobuf:"bytes,10600,rep,name=after,proto3" json:"after,omitempty"`
 	Followers string   `protobuf:"bytes,10601,opt,name=followers,proto3" json:"followers,omitempty"`
@@ -7319,6 +7322,20 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{84}
+}
+
+func (x *ServiceStatus) GetReaders() []string {
+	if x != nil {
+		return x.Readers
+	}
+	return nil
+}
+
+func (x *ServiceStatus) GetReads() []string {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
 }
 
 func (x *ServiceStatus) GetService() string {
@@ -11147,8 +11164,10 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xeb\x15\n" +
-	"\rServiceStatus\x12\x18\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\x9d\x16\n" +
+	"\rServiceStatus\x12\x19\n" +
+	"\areaders\x18\xccS \x03(\tR\areaders\x12\x15\n" +
+	"\x05reads\x18\xcdS \x03(\tR\x05reads\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x15\n" +
 	"\x05after\x18\xe8R \x03(\tR\x05after\x12\x1d\n" +
 	"\tfollowers\x18\xe9R \x01(\tR\tfollowers\x12\x1b\n" +

@@ -1980,6 +1980,8 @@ type Service struct {
 	Run    *Run      `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
 	Hosts  *Selector `protobuf:"bytes,4,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	Policy *Policy   `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`
+	// Absent unless this is a data service that was declared with for_each.
+	Family *Family `protobuf:"bytes,10700,opt,name=family,proto3" json:"family,omitempty"`
 	// The URLs that get a webhook for every ending and withdrawal, within the bounds of docs/API.md.
 	Notify []string `protobuf:"bytes,6,rep,name=notify,proto3" json:"notify,omitempty"`
 	// The order in which parts of the fleet get each release. Empty for a service that rolls out everywhere at once.
@@ -2062,6 +2064,13 @@ func (x *Service) GetHosts() *Selector {
 func (x *Service) GetPolicy() *Policy {
 	if x != nil {
 		return x.Policy
+	}
+	return nil
+}
+
+func (x *Service) GetFamily() *Family {
+	if x != nil {
+		return x.Family
 	}
 	return nil
 }
@@ -2593,6 +2602,10 @@ type Run struct {
 	Mounts []string `protobuf:"bytes,43,rep,name=mounts,proto3" json:"mounts,omitempty"`
 	// A folder that outlives builds: an absolute path, or the name of one that the agent keeps for the service.
 	Data string `protobuf:"bytes,160,opt,name=data,proto3" json:"data,omitempty"`
+	// The data that the program reads, by the name under which it finds it.
+	Reads map[string]*Read `protobuf:"bytes,10700,rep,name=reads,proto3" json:"reads,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The services whose programs may read this one's files. A service that has any is a data service, and has no program.
+	Readers []string `protobuf:"bytes,10701,rep,name=readers,proto3" json:"readers,omitempty"`
 	// Fixes $PORT. If it is zero, each program gets a free port.
 	Port uint32 `protobuf:"varint,161,opt,name=port,proto3" json:"port,omitempty"`
 	// Further ports, by name. The program finds each in $PORT_NAME.
@@ -2759,6 +2772,20 @@ func (x *Run) GetData() string {
 		return x.Data
 	}
 	return ""
+}
+
+func (x *Run) GetReads() map[string]*Read {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+func (x *Run) GetReaders() []string {
+	if x != nil {
+		return x.Readers
+	}
+	return nil
 }
 
 func (x *Run) GetPort() uint32 {
@@ -7951,7 +7978,7 @@ type Round_Side struct {
 
 func (x *Round_Side) Reset() {
 	*x = Round_Side{}
-	mi := &file_fleet_proto_msgTypes[73]
+	mi := &file_fleet_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7963,7 +7990,7 @@ func (x *Round_Side) String() string {
 func (*Round_Side) ProtoMessage() {}
 
 func (x *Round_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[73]
+	mi := &file_fleet_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8040,7 +8067,8 @@ var File_fleet_proto protoreflect.FileDescriptor
 const file_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\vfleet.proto\x12\ffleetwave.v1\x1a\n" +
-	"once.proto\x1a\vafter.proto\x1a\x11commitstate.proto\x1a\ftryout.proto\x1a\fshards.proto\"P\n" +
+	"once.proto\x1a\vafter.proto\x1a\x11commitstate.proto\x1a\n" +
+	"data.proto\x1a\ftryout.proto\x1a\fshards.proto\"P\n" +
 	"\x06Signed\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x14\n" +
@@ -8134,14 +8162,15 @@ const file_fleet_proto_rawDesc = "" +
 	"\bWanLimit\x12\x19\n" +
 	"\bregion_a\x18\x01 \x01(\tR\aregionA\x12\x19\n" +
 	"\bregion_b\x18\x02 \x01(\tR\aregionB\x12\x12\n" +
-	"\x04mbit\x18\x03 \x01(\x01R\x04mbit\"\xb3\x03\n" +
+	"\x04mbit\x18\x03 \x01(\x01R\x04mbit\"\xe2\x03\n" +
 	"\aService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x15\n" +
 	"\x05after\x18\xe8R \x03(\tR\x05after\x12,\n" +
 	"\x06source\x18\x02 \x01(\v2\x14.fleetwave.v1.SourceR\x06source\x12#\n" +
 	"\x03run\x18\x03 \x01(\v2\x11.fleetwave.v1.RunR\x03run\x12,\n" +
 	"\x05hosts\x18\x04 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12,\n" +
-	"\x06policy\x18\x05 \x01(\v2\x14.fleetwave.v1.PolicyR\x06policy\x12\x16\n" +
+	"\x06policy\x18\x05 \x01(\v2\x14.fleetwave.v1.PolicyR\x06policy\x12-\n" +
+	"\x06family\x18\xccS \x01(\v2\x14.fleetwave.v1.FamilyR\x06family\x12\x16\n" +
 	"\x06notify\x18\x06 \x03(\tR\x06notify\x123\n" +
 	"\x06stages\x18\xaa\x01 \x03(\v2\x1a.fleetwave.v1.RolloutStageR\x06stages\x12-\n" +
 	"\x12start_first_stated\x18\xec\x04 \x01(\bR\x10startFirstStated\x12&\n" +
@@ -8202,7 +8231,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\tdashboard\x18\x05 \x01(\tR\tdashboard\x12\x1d\n" +
 	"\n" +
 	"auto_merge\x18\x06 \x01(\tR\tautoMerge\x12$\n" +
-	"\x0ecalls_per_hour\x18\a \x01(\rR\fcallsPerHour\"\xee\v\n" +
+	"\x0ecalls_per_hour\x18\a \x01(\rR\fcallsPerHour\"\x8c\r\n" +
 	"\x03Run\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12\x13\n" +
 	"\x04once\x18\xe8R \x01(\bR\x04once\x12,\n" +
@@ -8222,7 +8251,9 @@ const file_fleet_proto_rawDesc = "" +
 	"\x06limits\x18) \x01(\v2\x17.fleetwave.v1.ResourcesR\x06limits\x123\n" +
 	"\aruntime\x18* \x01(\x0e2\x19.fleetwave.v1.Run.RuntimeR\aruntime\x12\x16\n" +
 	"\x06mounts\x18+ \x03(\tR\x06mounts\x12\x13\n" +
-	"\x04data\x18\xa0\x01 \x01(\tR\x04data\x12\x13\n" +
+	"\x04data\x18\xa0\x01 \x01(\tR\x04data\x123\n" +
+	"\x05reads\x18\xccS \x03(\v2\x1c.fleetwave.v1.Run.ReadsEntryR\x05reads\x12\x19\n" +
+	"\areaders\x18\xcdS \x03(\tR\areaders\x12\x13\n" +
 	"\x04port\x18\xa1\x01 \x01(\rR\x04port\x123\n" +
 	"\x05ports\x18\xa2\x01 \x03(\v2\x1c.fleetwave.v1.Run.PortsEntryR\x05ports\x12\"\n" +
 	"\fdrain_stated\x18\xec\x04 \x01(\bR\vdrainStated\x12\"\n" +
@@ -8237,6 +8268,10 @@ const file_fleet_proto_rawDesc = "" +
 	"\fSecretsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
 	"\x05value\x18\x02 \x01(\v2\x17.fleetwave.v1.SecretRefR\x05value:\x028\x01\x1aL\n" +
+	"\n" +
+	"ReadsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.fleetwave.v1.ReadR\x05value:\x028\x01\x1aL\n" +
 	"\n" +
 	"PortsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12(\n" +
@@ -8922,7 +8957,7 @@ func file_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 18)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),               // 0: fleetwave.v1.Role
 	(Outcome)(0),            // 1: fleetwave.v1.Outcome
@@ -9005,26 +9040,29 @@ var file_fleet_proto_goTypes = []any{
 	nil,                     // 78: fleetwave.v1.Scope.ServicesEntry
 	nil,                     // 79: fleetwave.v1.Run.EnvEntry
 	nil,                     // 80: fleetwave.v1.Run.SecretsEntry
-	nil,                     // 81: fleetwave.v1.Run.PortsEntry
-	nil,                     // 82: fleetwave.v1.Override.EnvEntry
-	nil,                     // 83: fleetwave.v1.Override.SecretsEntry
-	nil,                     // 84: fleetwave.v1.Health.HeadersEntry
-	nil,                     // 85: fleetwave.v1.Selector.LabelsEntry
-	nil,                     // 86: fleetwave.v1.Policy.MaxUnavailablePerEntry
-	nil,                     // 87: fleetwave.v1.Policy.MinHealthyEntry
-	nil,                     // 88: fleetwave.v1.Comparison.HeadersEntry
-	nil,                     // 89: fleetwave.v1.Comparison.HeaderSecretsEntry
-	nil,                     // 90: fleetwave.v1.Goal.UnchangedSinceEntry
-	(*Round_Side)(nil),      // 91: fleetwave.v1.Round.Side
-	(*HostDrain)(nil),       // 92: fleetwave.v1.HostDrain
-	(*TryPolicy)(nil),       // 93: fleetwave.v1.TryPolicy
-	(*Advertise)(nil),       // 94: fleetwave.v1.Advertise
-	(*SingleRun)(nil),       // 95: fleetwave.v1.SingleRun
-	(*Deferral)(nil),        // 96: fleetwave.v1.Deferral
-	(*Tryout)(nil),          // 97: fleetwave.v1.Tryout
-	(*Awaited)(nil),         // 98: fleetwave.v1.Awaited
-	(*Waiver)(nil),          // 99: fleetwave.v1.Waiver
-	(*CommitState)(nil),     // 100: fleetwave.v1.CommitState
+	nil,                     // 81: fleetwave.v1.Run.ReadsEntry
+	nil,                     // 82: fleetwave.v1.Run.PortsEntry
+	nil,                     // 83: fleetwave.v1.Override.EnvEntry
+	nil,                     // 84: fleetwave.v1.Override.SecretsEntry
+	nil,                     // 85: fleetwave.v1.Health.HeadersEntry
+	nil,                     // 86: fleetwave.v1.Selector.LabelsEntry
+	nil,                     // 87: fleetwave.v1.Policy.MaxUnavailablePerEntry
+	nil,                     // 88: fleetwave.v1.Policy.MinHealthyEntry
+	nil,                     // 89: fleetwave.v1.Comparison.HeadersEntry
+	nil,                     // 90: fleetwave.v1.Comparison.HeaderSecretsEntry
+	nil,                     // 91: fleetwave.v1.Goal.UnchangedSinceEntry
+	(*Round_Side)(nil),      // 92: fleetwave.v1.Round.Side
+	(*HostDrain)(nil),       // 93: fleetwave.v1.HostDrain
+	(*Family)(nil),          // 94: fleetwave.v1.Family
+	(*TryPolicy)(nil),       // 95: fleetwave.v1.TryPolicy
+	(*Advertise)(nil),       // 96: fleetwave.v1.Advertise
+	(*SingleRun)(nil),       // 97: fleetwave.v1.SingleRun
+	(*Deferral)(nil),        // 98: fleetwave.v1.Deferral
+	(*Tryout)(nil),          // 99: fleetwave.v1.Tryout
+	(*Awaited)(nil),         // 100: fleetwave.v1.Awaited
+	(*Waiver)(nil),          // 101: fleetwave.v1.Waiver
+	(*CommitState)(nil),     // 102: fleetwave.v1.CommitState
+	(*Read)(nil),            // 103: fleetwave.v1.Read
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,   // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
@@ -9032,7 +9070,7 @@ var file_fleet_proto_depIdxs = []int32{
 	3,   // 2: fleetwave.v1.Node.exclusion_ends:type_name -> fleetwave.v1.Node.ExclusionEnds
 	21,  // 3: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
 	22,  // 4: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
-	92,  // 5: fleetwave.v1.Node.drain:type_name -> fleetwave.v1.HostDrain
+	93,  // 5: fleetwave.v1.Node.drain:type_name -> fleetwave.v1.HostDrain
 	0,   // 6: fleetwave.v1.Scope.everywhere:type_name -> fleetwave.v1.Role
 	78,  // 7: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
 	20,  // 8: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
@@ -9047,152 +9085,155 @@ var file_fleet_proto_depIdxs = []int32{
 	34,  // 17: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
 	40,  // 18: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
 	42,  // 19: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
-	30,  // 20: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
-	93,  // 21: fleetwave.v1.Service.try:type_name -> fleetwave.v1.TryPolicy
-	40,  // 22: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
-	31,  // 23: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
-	4,   // 24: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
-	33,  // 25: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
-	5,   // 26: fleetwave.v1.Source.submodules:type_name -> fleetwave.v1.Source.External
-	5,   // 27: fleetwave.v1.Source.lfs:type_name -> fleetwave.v1.Source.External
-	79,  // 28: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
-	80,  // 29: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
-	37,  // 30: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
-	6,   // 31: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
-	39,  // 32: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
-	7,   // 33: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
-	36,  // 34: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
-	8,   // 35: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
-	81,  // 36: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
-	9,   // 37: fleetwave.v1.Run.home:type_name -> fleetwave.v1.Run.Home
-	94,  // 38: fleetwave.v1.Run.advertise:type_name -> fleetwave.v1.Advertise
-	40,  // 39: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
-	82,  // 40: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
-	83,  // 41: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
-	84,  // 42: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
-	85,  // 43: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	50,  // 44: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
-	48,  // 45: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	46,  // 46: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
-	43,  // 47: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
-	43,  // 48: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
-	44,  // 49: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
-	45,  // 50: fleetwave.v1.Policy.ignore_slow:type_name -> fleetwave.v1.IgnoreSlow
-	86,  // 51: fleetwave.v1.Policy.max_unavailable_per:type_name -> fleetwave.v1.Policy.MaxUnavailablePerEntry
-	87,  // 52: fleetwave.v1.Policy.min_healthy:type_name -> fleetwave.v1.Policy.MinHealthyEntry
-	43,  // 53: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
-	43,  // 54: fleetwave.v1.IgnoreSlow.max:type_name -> fleetwave.v1.Amount
-	40,  // 55: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
-	43,  // 56: fleetwave.v1.Canaries.share:type_name -> fleetwave.v1.Amount
-	19,  // 57: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
-	19,  // 58: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
-	19,  // 59: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
-	10,  // 60: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	88,  // 61: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
-	89,  // 62: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
-	19,  // 63: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	19,  // 64: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	19,  // 65: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
-	19,  // 66: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
-	72,  // 67: fleetwave.v1.Build.trees:type_name -> fleetwave.v1.Tree
-	11,  // 68: fleetwave.v1.Build.readiness:type_name -> fleetwave.v1.Build.Readiness
-	34,  // 69: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	12,  // 70: fleetwave.v1.Stage.priority:type_name -> fleetwave.v1.Stage.Priority
-	95,  // 71: fleetwave.v1.Goal.single_run:type_name -> fleetwave.v1.SingleRun
-	40,  // 72: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	56,  // 73: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	52,  // 74: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	52,  // 75: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	90,  // 76: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	53,  // 77: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	34,  // 78: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
-	48,  // 79: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	55,  // 80: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
-	42,  // 81: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
-	96,  // 82: fleetwave.v1.Goal.deferral:type_name -> fleetwave.v1.Deferral
-	52,  // 83: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	52,  // 84: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	53,  // 85: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	57,  // 86: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	52,  // 87: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	52,  // 88: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	52,  // 89: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	52,  // 90: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	42,  // 91: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	19,  // 92: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	61,  // 93: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	62,  // 94: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	67,  // 95: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	60,  // 96: fleetwave.v1.Rollout.host_notes:type_name -> fleetwave.v1.HostNotes
-	19,  // 97: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	19,  // 98: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,   // 99: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,   // 100: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	19,  // 101: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	19,  // 102: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	66,  // 103: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	13,  // 104: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
-	19,  // 105: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
-	19,  // 106: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
-	59,  // 107: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	47,  // 108: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	71,  // 109: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	71,  // 110: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	63,  // 111: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
-	65,  // 112: fleetwave.v1.Notification.pin:type_name -> fleetwave.v1.PinStatus
-	97,  // 113: fleetwave.v1.Notification.tryout:type_name -> fleetwave.v1.Tryout
-	19,  // 114: fleetwave.v1.PinStatus.since:type_name -> fleetwave.v1.Stamp
-	19,  // 115: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	19,  // 116: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	19,  // 117: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	69,  // 118: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
-	14,  // 119: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
-	19,  // 120: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
-	19,  // 121: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	19,  // 122: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	19,  // 123: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	68,  // 124: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	70,  // 125: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
-	71,  // 126: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	19,  // 127: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	47,  // 128: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	73,  // 129: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
-	75,  // 130: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
-	76,  // 131: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
-	98,  // 132: fleetwave.v1.Commit.awaited:type_name -> fleetwave.v1.Awaited
-	19,  // 133: fleetwave.v1.Commit.let_through:type_name -> fleetwave.v1.Stamp
-	99,  // 134: fleetwave.v1.Commit.waiver:type_name -> fleetwave.v1.Waiver
-	70,  // 135: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
-	19,  // 136: fleetwave.v1.Commit.probe_excused:type_name -> fleetwave.v1.Stamp
-	100, // 137: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
-	19,  // 138: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
-	19,  // 139: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
-	19,  // 140: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
-	74,  // 141: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
-	74,  // 142: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
-	74,  // 143: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
-	91,  // 144: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
-	91,  // 145: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
-	19,  // 146: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
-	19,  // 147: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
-	19,  // 148: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
-	15,  // 149: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
-	16,  // 150: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
-	17,  // 151: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
-	19,  // 152: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
-	0,   // 153: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	38,  // 154: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	35,  // 155: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	38,  // 156: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	41,  // 157: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	43,  // 158: fleetwave.v1.Policy.MaxUnavailablePerEntry.value:type_name -> fleetwave.v1.Amount
-	72,  // 159: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
-	10,  // 160: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	161, // [161:161] is the sub-list for method output_type
-	161, // [161:161] is the sub-list for method input_type
-	161, // [161:161] is the sub-list for extension type_name
-	161, // [161:161] is the sub-list for extension extendee
-	0,   // [0:161] is the sub-list for field type_name
+	94,  // 20: fleetwave.v1.Service.family:type_name -> fleetwave.v1.Family
+	30,  // 21: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
+	95,  // 22: fleetwave.v1.Service.try:type_name -> fleetwave.v1.TryPolicy
+	40,  // 23: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
+	31,  // 24: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
+	4,   // 25: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
+	33,  // 26: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
+	5,   // 27: fleetwave.v1.Source.submodules:type_name -> fleetwave.v1.Source.External
+	5,   // 28: fleetwave.v1.Source.lfs:type_name -> fleetwave.v1.Source.External
+	79,  // 29: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	80,  // 30: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
+	37,  // 31: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
+	6,   // 32: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
+	39,  // 33: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
+	7,   // 34: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
+	36,  // 35: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
+	8,   // 36: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
+	81,  // 37: fleetwave.v1.Run.reads:type_name -> fleetwave.v1.Run.ReadsEntry
+	82,  // 38: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
+	9,   // 39: fleetwave.v1.Run.home:type_name -> fleetwave.v1.Run.Home
+	96,  // 40: fleetwave.v1.Run.advertise:type_name -> fleetwave.v1.Advertise
+	40,  // 41: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
+	83,  // 42: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
+	84,  // 43: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
+	85,  // 44: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
+	86,  // 45: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	50,  // 46: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	48,  // 47: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	46,  // 48: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
+	43,  // 49: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
+	43,  // 50: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
+	44,  // 51: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
+	45,  // 52: fleetwave.v1.Policy.ignore_slow:type_name -> fleetwave.v1.IgnoreSlow
+	87,  // 53: fleetwave.v1.Policy.max_unavailable_per:type_name -> fleetwave.v1.Policy.MaxUnavailablePerEntry
+	88,  // 54: fleetwave.v1.Policy.min_healthy:type_name -> fleetwave.v1.Policy.MinHealthyEntry
+	43,  // 55: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
+	43,  // 56: fleetwave.v1.IgnoreSlow.max:type_name -> fleetwave.v1.Amount
+	40,  // 57: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
+	43,  // 58: fleetwave.v1.Canaries.share:type_name -> fleetwave.v1.Amount
+	19,  // 59: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
+	19,  // 60: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
+	19,  // 61: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
+	10,  // 62: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	89,  // 63: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
+	90,  // 64: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
+	19,  // 65: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	19,  // 66: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	19,  // 67: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
+	19,  // 68: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
+	72,  // 69: fleetwave.v1.Build.trees:type_name -> fleetwave.v1.Tree
+	11,  // 70: fleetwave.v1.Build.readiness:type_name -> fleetwave.v1.Build.Readiness
+	34,  // 71: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	12,  // 72: fleetwave.v1.Stage.priority:type_name -> fleetwave.v1.Stage.Priority
+	97,  // 73: fleetwave.v1.Goal.single_run:type_name -> fleetwave.v1.SingleRun
+	40,  // 74: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	56,  // 75: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	52,  // 76: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	52,  // 77: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	91,  // 78: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	53,  // 79: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	34,  // 80: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
+	48,  // 81: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	55,  // 82: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
+	42,  // 83: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
+	98,  // 84: fleetwave.v1.Goal.deferral:type_name -> fleetwave.v1.Deferral
+	52,  // 85: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	52,  // 86: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	53,  // 87: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	57,  // 88: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	52,  // 89: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	52,  // 90: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	52,  // 91: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	52,  // 92: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	42,  // 93: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	19,  // 94: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	61,  // 95: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	62,  // 96: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	67,  // 97: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	60,  // 98: fleetwave.v1.Rollout.host_notes:type_name -> fleetwave.v1.HostNotes
+	19,  // 99: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	19,  // 100: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,   // 101: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,   // 102: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	19,  // 103: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	19,  // 104: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	66,  // 105: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	13,  // 106: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
+	19,  // 107: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
+	19,  // 108: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
+	59,  // 109: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	47,  // 110: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	71,  // 111: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	71,  // 112: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	63,  // 113: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
+	65,  // 114: fleetwave.v1.Notification.pin:type_name -> fleetwave.v1.PinStatus
+	99,  // 115: fleetwave.v1.Notification.tryout:type_name -> fleetwave.v1.Tryout
+	19,  // 116: fleetwave.v1.PinStatus.since:type_name -> fleetwave.v1.Stamp
+	19,  // 117: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	19,  // 118: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	19,  // 119: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	69,  // 120: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
+	14,  // 121: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
+	19,  // 122: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	19,  // 123: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	19,  // 124: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	19,  // 125: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	68,  // 126: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	70,  // 127: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	71,  // 128: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	19,  // 129: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	47,  // 130: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	73,  // 131: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
+	75,  // 132: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
+	76,  // 133: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
+	100, // 134: fleetwave.v1.Commit.awaited:type_name -> fleetwave.v1.Awaited
+	19,  // 135: fleetwave.v1.Commit.let_through:type_name -> fleetwave.v1.Stamp
+	101, // 136: fleetwave.v1.Commit.waiver:type_name -> fleetwave.v1.Waiver
+	70,  // 137: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
+	19,  // 138: fleetwave.v1.Commit.probe_excused:type_name -> fleetwave.v1.Stamp
+	102, // 139: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
+	19,  // 140: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
+	19,  // 141: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
+	19,  // 142: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
+	74,  // 143: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
+	74,  // 144: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
+	74,  // 145: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
+	92,  // 146: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
+	92,  // 147: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
+	19,  // 148: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
+	19,  // 149: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
+	19,  // 150: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
+	15,  // 151: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
+	16,  // 152: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
+	17,  // 153: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
+	19,  // 154: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
+	0,   // 155: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	38,  // 156: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	103, // 157: fleetwave.v1.Run.ReadsEntry.value:type_name -> fleetwave.v1.Read
+	35,  // 158: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	38,  // 159: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	41,  // 160: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	43,  // 161: fleetwave.v1.Policy.MaxUnavailablePerEntry.value:type_name -> fleetwave.v1.Amount
+	72,  // 162: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
+	10,  // 163: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	164, // [164:164] is the sub-list for method output_type
+	164, // [164:164] is the sub-list for method input_type
+	164, // [164:164] is the sub-list for extension type_name
+	164, // [164:164] is the sub-list for extension extendee
+	0,   // [0:164] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -9203,6 +9244,7 @@ func file_fleet_proto_init() {
 	file_once_proto_init()
 	file_after_proto_init()
 	file_commitstate_proto_init()
+	file_data_proto_init()
 	file_tryout_proto_init()
 	file_shards_proto_init()
 	file_fleet_proto_msgTypes[14].OneofWrappers = []any{}
@@ -9213,7 +9255,7 @@ func file_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
 			NumEnums:      18,
-			NumMessages:   74,
+			NumMessages:   75,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -81,7 +81,7 @@ func (x Program_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Program_Phase.Descriptor instead.
 func (Program_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{19, 0}
+	return file_host_proto_rawDescGZIP(), []int{21, 0}
 }
 
 type Program_Fault int32
@@ -137,7 +137,7 @@ func (x Program_Fault) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Program_Fault.Descriptor instead.
 func (Program_Fault) EnumDescriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{19, 1}
+	return file_host_proto_rawDescGZIP(), []int{21, 1}
 }
 
 type Record_Fallback int32
@@ -190,7 +190,7 @@ func (x Record_Fallback) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Record_Fallback.Descriptor instead.
 func (Record_Fallback) EnumDescriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{22, 0}
+	return file_host_proto_rawDescGZIP(), []int{24, 0}
 }
 
 type GoalRequest struct {
@@ -750,6 +750,7 @@ type SupervisorOrder struct {
 	//	*SupervisorOrder_HandOver
 	//	*SupervisorOrder_Kill
 	//	*SupervisorOrder_SetDrain
+	//	*SupervisorOrder_ChangeData
 	//	*SupervisorOrder_Accept
 	//	*SupervisorOrder_AnnounceStop
 	//	*SupervisorOrder_CancelStop
@@ -876,6 +877,15 @@ func (x *SupervisorOrder) GetSetDrain() *SetDrain {
 	return nil
 }
 
+func (x *SupervisorOrder) GetChangeData() *ChangeData {
+	if x != nil {
+		if x, ok := x.Order.(*SupervisorOrder_ChangeData); ok {
+			return x.ChangeData
+		}
+	}
+	return nil
+}
+
 func (x *SupervisorOrder) GetAccept() uint64 {
 	if x != nil {
 		if x, ok := x.Order.(*SupervisorOrder_Accept); ok {
@@ -950,6 +960,10 @@ type SupervisorOrder_SetDrain struct {
 	SetDrain *SetDrain `protobuf:"bytes,700,opt,name=set_drain,json=setDrain,proto3,oneof"`
 }
 
+type SupervisorOrder_ChangeData struct {
+	ChangeData *ChangeData `protobuf:"bytes,10700,opt,name=change_data,json=changeData,proto3,oneof"`
+}
+
 type SupervisorOrder_Accept struct {
 	// This program's release has succeeded, so it is a candidate no longer.
 	Accept uint64 `protobuf:"varint,701,opt,name=accept,proto3,oneof"`
@@ -980,11 +994,206 @@ func (*SupervisorOrder_Kill) isSupervisorOrder_Order() {}
 
 func (*SupervisorOrder_SetDrain) isSupervisorOrder_Order() {}
 
+func (*SupervisorOrder_ChangeData) isSupervisorOrder_Order() {}
+
 func (*SupervisorOrder_Accept) isSupervisorOrder_Order() {}
 
 func (*SupervisorOrder_AnnounceStop) isSupervisorOrder_Order() {}
 
 func (*SupervisorOrder_CancelStop) isSupervisorOrder_Order() {}
+
+// Switches one of a running program's paths to other data, and has the program load that.
+type ChangeData struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Program uint64                 `protobuf:"varint,1,opt,name=program,proto3" json:"program,omitempty"`
+	To      *DataVersion           `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	// After this the path is not switched.
+	ByNs          int64 `protobuf:"varint,3,opt,name=by_ns,json=byNs,proto3" json:"by_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeData) Reset() {
+	*x = ChangeData{}
+	mi := &file_host_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeData) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeData) ProtoMessage() {}
+
+func (x *ChangeData) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeData.ProtoReflect.Descriptor instead.
+func (*ChangeData) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ChangeData) GetProgram() uint64 {
+	if x != nil {
+		return x.Program
+	}
+	return 0
+}
+
+func (x *ChangeData) GetTo() *DataVersion {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+func (x *ChangeData) GetByNs() int64 {
+	if x != nil {
+		return x.ByNs
+	}
+	return 0
+}
+
+// The data that a program has under one of the names in run.reads.
+type DataVersion struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Service string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	Release *Release               `protobuf:"bytes,3,opt,name=release,proto3" json:"release,omitempty"`
+	// Identifies the host's activation of that release. Later ones have higher numbers.
+	Activation uint64 `protobuf:"varint,4,opt,name=activation,proto3" json:"activation,omitempty"`
+	// The folder of the release's build.
+	Dir string `protobuf:"bytes,5,opt,name=dir,proto3" json:"dir,omitempty"`
+	// The supervisor sets the rest. The program has yet to confirm a change in place, or has failed to, or has done so at this time.
+	Loading     bool   `protobuf:"varint,6,opt,name=loading,proto3" json:"loading,omitempty"`
+	Failure     string `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
+	ConfirmedNs int64  `protobuf:"varint,8,opt,name=confirmed_ns,json=confirmedNs,proto3" json:"confirmed_ns,omitempty"`
+	// With a failure: the host could not give the program the files.
+	HostFault bool `protobuf:"varint,9,opt,name=host_fault,json=hostFault,proto3" json:"host_fault,omitempty"`
+	// The builds that the program had before, and may still be using, since it has not confirmed this one.
+	FormerBuilds []string `protobuf:"bytes,10,rep,name=former_builds,json=formerBuilds,proto3" json:"former_builds,omitempty"`
+	// The version that the path is about to be switched to.
+	Next          *DataVersion `protobuf:"bytes,11,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DataVersion) Reset() {
+	*x = DataVersion{}
+	mi := &file_host_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DataVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DataVersion) ProtoMessage() {}
+
+func (x *DataVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_host_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DataVersion.ProtoReflect.Descriptor instead.
+func (*DataVersion) Descriptor() ([]byte, []int) {
+	return file_host_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DataVersion) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DataVersion) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *DataVersion) GetRelease() *Release {
+	if x != nil {
+		return x.Release
+	}
+	return nil
+}
+
+func (x *DataVersion) GetActivation() uint64 {
+	if x != nil {
+		return x.Activation
+	}
+	return 0
+}
+
+func (x *DataVersion) GetDir() string {
+	if x != nil {
+		return x.Dir
+	}
+	return ""
+}
+
+func (x *DataVersion) GetLoading() bool {
+	if x != nil {
+		return x.Loading
+	}
+	return false
+}
+
+func (x *DataVersion) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+func (x *DataVersion) GetConfirmedNs() int64 {
+	if x != nil {
+		return x.ConfirmedNs
+	}
+	return 0
+}
+
+func (x *DataVersion) GetHostFault() bool {
+	if x != nil {
+		return x.HostFault
+	}
+	return false
+}
+
+func (x *DataVersion) GetFormerBuilds() []string {
+	if x != nil {
+		return x.FormerBuilds
+	}
+	return nil
+}
+
+func (x *DataVersion) GetNext() *DataVersion {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
 
 // Gives a program the run.drain of newer settings than its own.
 type SetDrain struct {
@@ -998,7 +1207,7 @@ type SetDrain struct {
 
 func (x *SetDrain) Reset() {
 	*x = SetDrain{}
-	mi := &file_host_proto_msgTypes[10]
+	mi := &file_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1219,7 @@ func (x *SetDrain) String() string {
 func (*SetDrain) ProtoMessage() {}
 
 func (x *SetDrain) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[10]
+	mi := &file_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1232,7 @@ func (x *SetDrain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrain.ProtoReflect.Descriptor instead.
 func (*SetDrain) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{10}
+	return file_host_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetDrain) GetProgram() uint64 {
@@ -1054,7 +1263,7 @@ type Drain struct {
 
 func (x *Drain) Reset() {
 	*x = Drain{}
-	mi := &file_host_proto_msgTypes[11]
+	mi := &file_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1275,7 @@ func (x *Drain) String() string {
 func (*Drain) ProtoMessage() {}
 
 func (x *Drain) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[11]
+	mi := &file_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1288,7 @@ func (x *Drain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drain.ProtoReflect.Descriptor instead.
 func (*Drain) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{11}
+	return file_host_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Drain) GetMs() int64 {
@@ -1115,7 +1324,7 @@ type MakeWay struct {
 
 func (x *MakeWay) Reset() {
 	*x = MakeWay{}
-	mi := &file_host_proto_msgTypes[12]
+	mi := &file_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1336,7 @@ func (x *MakeWay) String() string {
 func (*MakeWay) ProtoMessage() {}
 
 func (x *MakeWay) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[12]
+	mi := &file_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1349,7 @@ func (x *MakeWay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeWay.ProtoReflect.Descriptor instead.
 func (*MakeWay) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{12}
+	return file_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MakeWay) GetByNs() int64 {
@@ -1191,6 +1400,8 @@ type StartProgram struct {
 	Home Run_Home `protobuf:"varint,8100,opt,name=home,proto3,enum=fleetwave.v1.Run_Home" json:"home,omitempty"`
 	// For a home that is data: as data_user_file. It is empty if the home is that of one of the machine's users, which is never handed over.
 	HomeUserFile string `protobuf:"bytes,8101,opt,name=home_user_file,json=homeUserFile,proto3" json:"home_user_file,omitempty"`
+	// One for each of run.reads.
+	Data []*DataVersion `protobuf:"bytes,10700,rep,name=data,proto3" json:"data,omitempty"`
 	// The release has yet to succeed.
 	Candidate     bool `protobuf:"varint,640,opt,name=candidate,proto3" json:"candidate,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1199,7 +1410,7 @@ type StartProgram struct {
 
 func (x *StartProgram) Reset() {
 	*x = StartProgram{}
-	mi := &file_host_proto_msgTypes[13]
+	mi := &file_host_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1422,7 @@ func (x *StartProgram) String() string {
 func (*StartProgram) ProtoMessage() {}
 
 func (x *StartProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[13]
+	mi := &file_host_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1435,7 @@ func (x *StartProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartProgram.ProtoReflect.Descriptor instead.
 func (*StartProgram) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{13}
+	return file_host_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StartProgram) GetProgram() uint64 {
@@ -1354,6 +1565,13 @@ func (x *StartProgram) GetHomeUserFile() string {
 	return ""
 }
 
+func (x *StartProgram) GetData() []*DataVersion {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 func (x *StartProgram) GetCandidate() bool {
 	if x != nil {
 		return x.Candidate
@@ -1373,7 +1591,7 @@ type SecretVariable struct {
 
 func (x *SecretVariable) Reset() {
 	*x = SecretVariable{}
-	mi := &file_host_proto_msgTypes[14]
+	mi := &file_host_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1603,7 @@ func (x *SecretVariable) String() string {
 func (*SecretVariable) ProtoMessage() {}
 
 func (x *SecretVariable) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[14]
+	mi := &file_host_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1616,7 @@ func (x *SecretVariable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretVariable.ProtoReflect.Descriptor instead.
 func (*SecretVariable) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{14}
+	return file_host_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SecretVariable) GetName() string {
@@ -1433,7 +1651,7 @@ type RenewPermit struct {
 
 func (x *RenewPermit) Reset() {
 	*x = RenewPermit{}
-	mi := &file_host_proto_msgTypes[15]
+	mi := &file_host_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1663,7 @@ func (x *RenewPermit) String() string {
 func (*RenewPermit) ProtoMessage() {}
 
 func (x *RenewPermit) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[15]
+	mi := &file_host_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1676,7 @@ func (x *RenewPermit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewPermit.ProtoReflect.Descriptor instead.
 func (*RenewPermit) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{15}
+	return file_host_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RenewPermit) GetProgram() uint64 {
@@ -1486,7 +1704,7 @@ type SwitchProgram struct {
 
 func (x *SwitchProgram) Reset() {
 	*x = SwitchProgram{}
-	mi := &file_host_proto_msgTypes[16]
+	mi := &file_host_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1716,7 @@ func (x *SwitchProgram) String() string {
 func (*SwitchProgram) ProtoMessage() {}
 
 func (x *SwitchProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[16]
+	mi := &file_host_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1729,7 @@ func (x *SwitchProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchProgram.ProtoReflect.Descriptor instead.
 func (*SwitchProgram) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{16}
+	return file_host_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SwitchProgram) GetProgram() uint64 {
@@ -1553,6 +1771,8 @@ type SupervisorState struct {
 	HasKilled bool `protobuf:"varint,620,opt,name=has_killed,json=hasKilled,proto3" json:"has_killed,omitempty"`
 	// It obeys SetDrain, and counts the files of a home as data. One of an earlier version may kill a program that is saving.
 	WaitsForData bool `protobuf:"varint,700,opt,name=waits_for_data,json=waitsForData,proto3" json:"waits_for_data,omitempty"`
+	// It gives programs the data of run.reads. One of an earlier version would start them without.
+	GivesData bool `protobuf:"varint,10700,opt,name=gives_data,json=givesData,proto3" json:"gives_data,omitempty"`
 	// Names the file that the supervisor runs, by its device and inode. It is empty for one of version 0.4.0.
 	Executable string `protobuf:"bytes,8800,opt,name=executable,proto3" json:"executable,omitempty"`
 	// In the last day, a program has exited with an error here after its stop signal.
@@ -1565,7 +1785,7 @@ type SupervisorState struct {
 
 func (x *SupervisorState) Reset() {
 	*x = SupervisorState{}
-	mi := &file_host_proto_msgTypes[17]
+	mi := &file_host_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1797,7 @@ func (x *SupervisorState) String() string {
 func (*SupervisorState) ProtoMessage() {}
 
 func (x *SupervisorState) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[17]
+	mi := &file_host_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1810,7 @@ func (x *SupervisorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupervisorState.ProtoReflect.Descriptor instead.
 func (*SupervisorState) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{17}
+	return file_host_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SupervisorState) GetVersion() uint32 {
@@ -1671,6 +1891,13 @@ func (x *SupervisorState) GetWaitsForData() bool {
 	return false
 }
 
+func (x *SupervisorState) GetGivesData() bool {
+	if x != nil {
+		return x.GivesData
+	}
+	return false
+}
+
 func (x *SupervisorState) GetExecutable() string {
 	if x != nil {
 		return x.Executable
@@ -1707,7 +1934,7 @@ type ReleaseTraffic struct {
 
 func (x *ReleaseTraffic) Reset() {
 	*x = ReleaseTraffic{}
-	mi := &file_host_proto_msgTypes[18]
+	mi := &file_host_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1946,7 @@ func (x *ReleaseTraffic) String() string {
 func (*ReleaseTraffic) ProtoMessage() {}
 
 func (x *ReleaseTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[18]
+	mi := &file_host_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1959,7 @@ func (x *ReleaseTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseTraffic.ProtoReflect.Descriptor instead.
 func (*ReleaseTraffic) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{18}
+	return file_host_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReleaseTraffic) GetRelease() string {
@@ -1813,6 +2040,8 @@ type Program struct {
 	NewerDrain *Drain `protobuf:"bytes,700,opt,name=newer_drain,json=newerDrain,proto3" json:"newer_drain,omitempty"`
 	// With run.stop_signal_to: main, its other processes have yet to be sent the signal.
 	OthersAwaitSignal bool `protobuf:"varint,701,opt,name=others_await_signal,json=othersAwaitSignal,proto3" json:"others_await_signal,omitempty"`
+	// One for each of run.reads.
+	Data []*DataVersion `protobuf:"bytes,10700,rep,name=data,proto3" json:"data,omitempty"`
 	// Its home is data.
 	HomeInUse bool `protobuf:"varint,702,opt,name=home_in_use,json=homeInUse,proto3" json:"home_in_use,omitempty"`
 	// It was started as a candidate, and has not been accepted since.
@@ -1829,7 +2058,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_host_proto_msgTypes[19]
+	mi := &file_host_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +2070,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[19]
+	mi := &file_host_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +2083,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{19}
+	return file_host_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Program) GetId() uint64 {
@@ -2033,6 +2262,13 @@ func (x *Program) GetOthersAwaitSignal() bool {
 	return false
 }
 
+func (x *Program) GetData() []*DataVersion {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 func (x *Program) GetHomeInUse() bool {
 	if x != nil {
 		return x.HomeInUse
@@ -2090,7 +2326,7 @@ type HostMemory struct {
 
 func (x *HostMemory) Reset() {
 	*x = HostMemory{}
-	mi := &file_host_proto_msgTypes[20]
+	mi := &file_host_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2338,7 @@ func (x *HostMemory) String() string {
 func (*HostMemory) ProtoMessage() {}
 
 func (x *HostMemory) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[20]
+	mi := &file_host_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2351,7 @@ func (x *HostMemory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostMemory.ProtoReflect.Descriptor instead.
 func (*HostMemory) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{20}
+	return file_host_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HostMemory) GetGoal() *Signed {
@@ -2182,7 +2418,7 @@ type FormerHome struct {
 
 func (x *FormerHome) Reset() {
 	*x = FormerHome{}
-	mi := &file_host_proto_msgTypes[21]
+	mi := &file_host_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2430,7 @@ func (x *FormerHome) String() string {
 func (*FormerHome) ProtoMessage() {}
 
 func (x *FormerHome) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[21]
+	mi := &file_host_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2443,7 @@ func (x *FormerHome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerHome.ProtoReflect.Descriptor instead.
 func (*FormerHome) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{21}
+	return file_host_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FormerHome) GetThrough() uint64 {
@@ -2274,7 +2510,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_host_proto_msgTypes[22]
+	mi := &file_host_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2522,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_host_proto_msgTypes[22]
+	mi := &file_host_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2535,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_host_proto_rawDescGZIP(), []int{22}
+	return file_host_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Record) GetRollout() string {
@@ -2486,7 +2722,7 @@ const file_host_proto_rawDesc = "" +
 	"\x12kept_since_unix_ms\x18\x05 \x01(\x03R\x0fkeptSinceUnixMs\"6\n" +
 	"\aLogLine\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\fR\x04text\"\x83\x04\n" +
+	"\x04text\x18\x02 \x01(\fR\x04text\"\xc1\x04\n" +
 	"\x0fSupervisorOrder\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x122\n" +
 	"\x05start\x18\x02 \x01(\v2\x1a.fleetwave.v1.StartProgramH\x00R\x05start\x125\n" +
@@ -2496,13 +2732,36 @@ const file_host_proto_rawDesc = "" +
 	"\x05renew\x18\a \x01(\v2\x19.fleetwave.v1.RenewPermitH\x00R\x05renew\x12\x1d\n" +
 	"\thand_over\x18\b \x01(\tH\x00R\bhandOver\x12\x15\n" +
 	"\x04kill\x18\xec\x04 \x01(\x04H\x00R\x04kill\x126\n" +
-	"\tset_drain\x18\xbc\x05 \x01(\v2\x16.fleetwave.v1.SetDrainH\x00R\bsetDrain\x12\x19\n" +
+	"\tset_drain\x18\xbc\x05 \x01(\v2\x16.fleetwave.v1.SetDrainH\x00R\bsetDrain\x12<\n" +
+	"\vchange_data\x18\xccS \x01(\v2\x18.fleetwave.v1.ChangeDataH\x00R\n" +
+	"changeData\x12\x19\n" +
 	"\x06accept\x18\xbd\x05 \x01(\x04H\x00R\x06accept\x12&\n" +
 	"\rannounce_stop\x18\x84R \x01(\x04H\x00R\fannounceStop\x12\"\n" +
 	"\vcancel_stop\x18\x85R \x01(\x04H\x00R\n" +
 	"cancelStop\x120\n" +
 	"\bmake_way\x18\x06 \x01(\v2\x15.fleetwave.v1.MakeWayR\amakeWayB\a\n" +
-	"\x05order\"O\n" +
+	"\x05order\"f\n" +
+	"\n" +
+	"ChangeData\x12\x18\n" +
+	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12)\n" +
+	"\x02to\x18\x02 \x01(\v2\x19.fleetwave.v1.DataVersionR\x02to\x12\x13\n" +
+	"\x05by_ns\x18\x03 \x01(\x03R\x04byNs\"\xe8\x02\n" +
+	"\vDataVersion\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\x12/\n" +
+	"\arelease\x18\x03 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x1e\n" +
+	"\n" +
+	"activation\x18\x04 \x01(\x04R\n" +
+	"activation\x12\x10\n" +
+	"\x03dir\x18\x05 \x01(\tR\x03dir\x12\x18\n" +
+	"\aloading\x18\x06 \x01(\bR\aloading\x12\x18\n" +
+	"\afailure\x18\a \x01(\tR\afailure\x12!\n" +
+	"\fconfirmed_ns\x18\b \x01(\x03R\vconfirmedNs\x12\x1d\n" +
+	"\n" +
+	"host_fault\x18\t \x01(\bR\thostFault\x12#\n" +
+	"\rformer_builds\x18\n" +
+	" \x03(\tR\fformerBuilds\x12-\n" +
+	"\x04next\x18\v \x01(\v2\x19.fleetwave.v1.DataVersionR\x04next\"O\n" +
 	"\bSetDrain\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12)\n" +
 	"\x05drain\x18\x02 \x01(\v2\x13.fleetwave.v1.DrainR\x05drain\"\\\n" +
@@ -2512,7 +2771,7 @@ const file_host_proto_rawDesc = "" +
 	"\x11settings_revision\x18\x03 \x01(\x04R\x10settingsRevision\"F\n" +
 	"\aMakeWay\x12\x13\n" +
 	"\x05by_ns\x18\x01 \x01(\x03R\x04byNs\x12&\n" +
-	"\x0fhold_clients_ms\x18\x02 \x01(\x03R\rholdClientsMs\"\xcc\x06\n" +
+	"\x0fhold_clients_ms\x18\x02 \x01(\x03R\rholdClientsMs\"\xfc\x06\n" +
 	"\fStartProgram\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x13\n" +
@@ -2532,7 +2791,8 @@ const file_host_proto_rawDesc = "" +
 	"\x0edata_user_file\x18\xbc\x05 \x01(\tR\fdataUserFile\x12\x1a\n" +
 	"\bhome_dir\x18\xbd\x05 \x01(\tR\ahomeDir\x12+\n" +
 	"\x04home\x18\xa4? \x01(\x0e2\x16.fleetwave.v1.Run.HomeR\x04home\x12%\n" +
-	"\x0ehome_user_file\x18\xa5? \x01(\tR\fhomeUserFile\x12\x1d\n" +
+	"\x0ehome_user_file\x18\xa5? \x01(\tR\fhomeUserFile\x12.\n" +
+	"\x04data\x18\xccS \x03(\v2\x19.fleetwave.v1.DataVersionR\x04data\x12\x1d\n" +
 	"\tcandidate\x18\x80\x05 \x01(\bR\tcandidate\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -2549,7 +2809,7 @@ const file_host_proto_rawDesc = "" +
 	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\">\n" +
 	"\rSwitchProgram\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12\x13\n" +
-	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\"\x86\x04\n" +
+	"\x05by_ns\x18\x02 \x01(\x03R\x04byNs\"\xa6\x04\n" +
 	"\x0fSupervisorState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x04R\x04done\x12\x13\n" +
@@ -2564,7 +2824,9 @@ const file_host_proto_rawDesc = "" +
 	"ownSockets\x12\x1e\n" +
 	"\n" +
 	"has_killed\x18\xec\x04 \x01(\bR\thasKilled\x12%\n" +
-	"\x0ewaits_for_data\x18\xbc\x05 \x01(\bR\fwaitsForData\x12\x1f\n" +
+	"\x0ewaits_for_data\x18\xbc\x05 \x01(\bR\fwaitsForData\x12\x1e\n" +
+	"\n" +
+	"gives_data\x18\xccS \x01(\bR\tgivesData\x12\x1f\n" +
 	"\n" +
 	"executable\x18\xe0D \x01(\tR\n" +
 	"executable\x12,\n" +
@@ -2577,7 +2839,8 @@ const file_host_proto_rawDesc = "" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x121\n" +
 	"\x05total\x18\x03 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x05total\x123\n" +
 	"\x06recent\x18\x04 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x06recent\x12\x1a\n" +
-	"\bcontents\x18\x05 \x01(\tR\bcontents\"\xe4\t\n" +
+	"\bcontents\x18\x05 \x01(\tR\bcontents\"\x94\n" +
+	"\n" +
 	"\aProgram\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x121\n" +
@@ -2608,7 +2871,8 @@ const file_host_proto_rawDesc = "" +
 	"\aoverdue\x18\xee\x04 \x01(\bR\aoverdue\x125\n" +
 	"\vnewer_drain\x18\xbc\x05 \x01(\v2\x13.fleetwave.v1.DrainR\n" +
 	"newerDrain\x12/\n" +
-	"\x13others_await_signal\x18\xbd\x05 \x01(\bR\x11othersAwaitSignal\x12\x1f\n" +
+	"\x13others_await_signal\x18\xbd\x05 \x01(\bR\x11othersAwaitSignal\x12.\n" +
+	"\x04data\x18\xccS \x03(\v2\x19.fleetwave.v1.DataVersionR\x04data\x12\x1f\n" +
 	"\vhome_in_use\x18\xbe\x05 \x01(\bR\thomeInUse\x12\x1d\n" +
 	"\tcandidate\x18\xbf\x05 \x01(\bR\tcandidate\x12+\n" +
 	"\x04home\x18\xa4? \x01(\x0e2\x16.fleetwave.v1.Run.HomeR\x04home\x12\x1c\n" +
@@ -2694,7 +2958,7 @@ func file_host_proto_rawDescGZIP() []byte {
 }
 
 var file_host_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_host_proto_goTypes = []any{
 	(Program_Phase)(0),         // 0: fleetwave.v1.Program.Phase
 	(Program_Fault)(0),         // 1: fleetwave.v1.Program.Fault
@@ -2709,72 +2973,80 @@ var file_host_proto_goTypes = []any{
 	(*SearchLogResponse)(nil),  // 10: fleetwave.v1.SearchLogResponse
 	(*LogLine)(nil),            // 11: fleetwave.v1.LogLine
 	(*SupervisorOrder)(nil),    // 12: fleetwave.v1.SupervisorOrder
-	(*SetDrain)(nil),           // 13: fleetwave.v1.SetDrain
-	(*Drain)(nil),              // 14: fleetwave.v1.Drain
-	(*MakeWay)(nil),            // 15: fleetwave.v1.MakeWay
-	(*StartProgram)(nil),       // 16: fleetwave.v1.StartProgram
-	(*SecretVariable)(nil),     // 17: fleetwave.v1.SecretVariable
-	(*RenewPermit)(nil),        // 18: fleetwave.v1.RenewPermit
-	(*SwitchProgram)(nil),      // 19: fleetwave.v1.SwitchProgram
-	(*SupervisorState)(nil),    // 20: fleetwave.v1.SupervisorState
-	(*ReleaseTraffic)(nil),     // 21: fleetwave.v1.ReleaseTraffic
-	(*Program)(nil),            // 22: fleetwave.v1.Program
-	(*HostMemory)(nil),         // 23: fleetwave.v1.HostMemory
-	(*FormerHome)(nil),         // 24: fleetwave.v1.FormerHome
-	(*Record)(nil),             // 25: fleetwave.v1.Record
-	nil,                        // 26: fleetwave.v1.Containment.UnenforceableLimitsEntry
-	nil,                        // 27: fleetwave.v1.StartProgram.EnvEntry
-	nil,                        // 28: fleetwave.v1.StartProgram.PortListensEntry
-	(*Release)(nil),            // 29: fleetwave.v1.Release
-	(Run_Home)(0),              // 30: fleetwave.v1.Run.Home
-	(*RequestCounts)(nil),      // 31: fleetwave.v1.RequestCounts
-	(*Signed)(nil),             // 32: fleetwave.v1.Signed
+	(*ChangeData)(nil),         // 13: fleetwave.v1.ChangeData
+	(*DataVersion)(nil),        // 14: fleetwave.v1.DataVersion
+	(*SetDrain)(nil),           // 15: fleetwave.v1.SetDrain
+	(*Drain)(nil),              // 16: fleetwave.v1.Drain
+	(*MakeWay)(nil),            // 17: fleetwave.v1.MakeWay
+	(*StartProgram)(nil),       // 18: fleetwave.v1.StartProgram
+	(*SecretVariable)(nil),     // 19: fleetwave.v1.SecretVariable
+	(*RenewPermit)(nil),        // 20: fleetwave.v1.RenewPermit
+	(*SwitchProgram)(nil),      // 21: fleetwave.v1.SwitchProgram
+	(*SupervisorState)(nil),    // 22: fleetwave.v1.SupervisorState
+	(*ReleaseTraffic)(nil),     // 23: fleetwave.v1.ReleaseTraffic
+	(*Program)(nil),            // 24: fleetwave.v1.Program
+	(*HostMemory)(nil),         // 25: fleetwave.v1.HostMemory
+	(*FormerHome)(nil),         // 26: fleetwave.v1.FormerHome
+	(*Record)(nil),             // 27: fleetwave.v1.Record
+	nil,                        // 28: fleetwave.v1.Containment.UnenforceableLimitsEntry
+	nil,                        // 29: fleetwave.v1.StartProgram.EnvEntry
+	nil,                        // 30: fleetwave.v1.StartProgram.PortListensEntry
+	(*Release)(nil),            // 31: fleetwave.v1.Release
+	(Run_Home)(0),              // 32: fleetwave.v1.Run.Home
+	(*RequestCounts)(nil),      // 33: fleetwave.v1.RequestCounts
+	(*Signed)(nil),             // 34: fleetwave.v1.Signed
 }
 var file_host_proto_depIdxs = []int32{
-	26, // 0: fleetwave.v1.Containment.unenforceable_limits:type_name -> fleetwave.v1.Containment.UnenforceableLimitsEntry
+	28, // 0: fleetwave.v1.Containment.unenforceable_limits:type_name -> fleetwave.v1.Containment.UnenforceableLimitsEntry
 	7,  // 1: fleetwave.v1.ProgramLogRequest.after:type_name -> fleetwave.v1.LogPosition
 	7,  // 2: fleetwave.v1.ProgramLog.end:type_name -> fleetwave.v1.LogPosition
 	7,  // 3: fleetwave.v1.SearchLogRequest.after:type_name -> fleetwave.v1.LogPosition
 	11, // 4: fleetwave.v1.SearchLogResponse.lines:type_name -> fleetwave.v1.LogLine
 	7,  // 5: fleetwave.v1.SearchLogResponse.end:type_name -> fleetwave.v1.LogPosition
-	16, // 6: fleetwave.v1.SupervisorOrder.start:type_name -> fleetwave.v1.StartProgram
-	19, // 7: fleetwave.v1.SupervisorOrder.switch:type_name -> fleetwave.v1.SwitchProgram
-	18, // 8: fleetwave.v1.SupervisorOrder.renew:type_name -> fleetwave.v1.RenewPermit
-	13, // 9: fleetwave.v1.SupervisorOrder.set_drain:type_name -> fleetwave.v1.SetDrain
-	15, // 10: fleetwave.v1.SupervisorOrder.make_way:type_name -> fleetwave.v1.MakeWay
-	14, // 11: fleetwave.v1.SetDrain.drain:type_name -> fleetwave.v1.Drain
-	29, // 12: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
-	27, // 13: fleetwave.v1.StartProgram.env:type_name -> fleetwave.v1.StartProgram.EnvEntry
-	17, // 14: fleetwave.v1.StartProgram.secrets:type_name -> fleetwave.v1.SecretVariable
-	28, // 15: fleetwave.v1.StartProgram.port_listens:type_name -> fleetwave.v1.StartProgram.PortListensEntry
-	30, // 16: fleetwave.v1.StartProgram.home:type_name -> fleetwave.v1.Run.Home
-	22, // 17: fleetwave.v1.SupervisorState.programs:type_name -> fleetwave.v1.Program
-	21, // 18: fleetwave.v1.SupervisorState.traffic:type_name -> fleetwave.v1.ReleaseTraffic
-	31, // 19: fleetwave.v1.ReleaseTraffic.total:type_name -> fleetwave.v1.RequestCounts
-	31, // 20: fleetwave.v1.ReleaseTraffic.recent:type_name -> fleetwave.v1.RequestCounts
-	29, // 21: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
-	0,  // 22: fleetwave.v1.Program.phase:type_name -> fleetwave.v1.Program.Phase
-	1,  // 23: fleetwave.v1.Program.fault:type_name -> fleetwave.v1.Program.Fault
-	14, // 24: fleetwave.v1.Program.newer_drain:type_name -> fleetwave.v1.Drain
-	30, // 25: fleetwave.v1.Program.home:type_name -> fleetwave.v1.Run.Home
-	32, // 26: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
-	29, // 27: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
-	25, // 28: fleetwave.v1.HostMemory.records:type_name -> fleetwave.v1.Record
-	24, // 29: fleetwave.v1.HostMemory.former_home:type_name -> fleetwave.v1.FormerHome
-	2,  // 30: fleetwave.v1.Record.fallback:type_name -> fleetwave.v1.Record.Fallback
-	6,  // 31: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
-	9,  // 32: fleetwave.v1.Host.SearchProgramLog:input_type -> fleetwave.v1.SearchLogRequest
-	4,  // 33: fleetwave.v1.Host.GetContainment:input_type -> fleetwave.v1.ContainmentRequest
-	3,  // 34: fleetwave.v1.Goals.GetGoal:input_type -> fleetwave.v1.GoalRequest
-	8,  // 35: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
-	10, // 36: fleetwave.v1.Host.SearchProgramLog:output_type -> fleetwave.v1.SearchLogResponse
-	5,  // 37: fleetwave.v1.Host.GetContainment:output_type -> fleetwave.v1.Containment
-	32, // 38: fleetwave.v1.Goals.GetGoal:output_type -> fleetwave.v1.Signed
-	35, // [35:39] is the sub-list for method output_type
-	31, // [31:35] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	18, // 6: fleetwave.v1.SupervisorOrder.start:type_name -> fleetwave.v1.StartProgram
+	21, // 7: fleetwave.v1.SupervisorOrder.switch:type_name -> fleetwave.v1.SwitchProgram
+	20, // 8: fleetwave.v1.SupervisorOrder.renew:type_name -> fleetwave.v1.RenewPermit
+	15, // 9: fleetwave.v1.SupervisorOrder.set_drain:type_name -> fleetwave.v1.SetDrain
+	13, // 10: fleetwave.v1.SupervisorOrder.change_data:type_name -> fleetwave.v1.ChangeData
+	17, // 11: fleetwave.v1.SupervisorOrder.make_way:type_name -> fleetwave.v1.MakeWay
+	14, // 12: fleetwave.v1.ChangeData.to:type_name -> fleetwave.v1.DataVersion
+	31, // 13: fleetwave.v1.DataVersion.release:type_name -> fleetwave.v1.Release
+	14, // 14: fleetwave.v1.DataVersion.next:type_name -> fleetwave.v1.DataVersion
+	16, // 15: fleetwave.v1.SetDrain.drain:type_name -> fleetwave.v1.Drain
+	31, // 16: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
+	29, // 17: fleetwave.v1.StartProgram.env:type_name -> fleetwave.v1.StartProgram.EnvEntry
+	19, // 18: fleetwave.v1.StartProgram.secrets:type_name -> fleetwave.v1.SecretVariable
+	30, // 19: fleetwave.v1.StartProgram.port_listens:type_name -> fleetwave.v1.StartProgram.PortListensEntry
+	32, // 20: fleetwave.v1.StartProgram.home:type_name -> fleetwave.v1.Run.Home
+	14, // 21: fleetwave.v1.StartProgram.data:type_name -> fleetwave.v1.DataVersion
+	24, // 22: fleetwave.v1.SupervisorState.programs:type_name -> fleetwave.v1.Program
+	23, // 23: fleetwave.v1.SupervisorState.traffic:type_name -> fleetwave.v1.ReleaseTraffic
+	33, // 24: fleetwave.v1.ReleaseTraffic.total:type_name -> fleetwave.v1.RequestCounts
+	33, // 25: fleetwave.v1.ReleaseTraffic.recent:type_name -> fleetwave.v1.RequestCounts
+	31, // 26: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
+	0,  // 27: fleetwave.v1.Program.phase:type_name -> fleetwave.v1.Program.Phase
+	1,  // 28: fleetwave.v1.Program.fault:type_name -> fleetwave.v1.Program.Fault
+	16, // 29: fleetwave.v1.Program.newer_drain:type_name -> fleetwave.v1.Drain
+	14, // 30: fleetwave.v1.Program.data:type_name -> fleetwave.v1.DataVersion
+	32, // 31: fleetwave.v1.Program.home:type_name -> fleetwave.v1.Run.Home
+	34, // 32: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
+	31, // 33: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
+	27, // 34: fleetwave.v1.HostMemory.records:type_name -> fleetwave.v1.Record
+	26, // 35: fleetwave.v1.HostMemory.former_home:type_name -> fleetwave.v1.FormerHome
+	2,  // 36: fleetwave.v1.Record.fallback:type_name -> fleetwave.v1.Record.Fallback
+	6,  // 37: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
+	9,  // 38: fleetwave.v1.Host.SearchProgramLog:input_type -> fleetwave.v1.SearchLogRequest
+	4,  // 39: fleetwave.v1.Host.GetContainment:input_type -> fleetwave.v1.ContainmentRequest
+	3,  // 40: fleetwave.v1.Goals.GetGoal:input_type -> fleetwave.v1.GoalRequest
+	8,  // 41: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
+	10, // 42: fleetwave.v1.Host.SearchProgramLog:output_type -> fleetwave.v1.SearchLogResponse
+	5,  // 43: fleetwave.v1.Host.GetContainment:output_type -> fleetwave.v1.Containment
+	34, // 44: fleetwave.v1.Goals.GetGoal:output_type -> fleetwave.v1.Signed
+	41, // [41:45] is the sub-list for method output_type
+	37, // [37:41] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_host_proto_init() }
@@ -2792,6 +3064,7 @@ func file_host_proto_init() {
 		(*SupervisorOrder_HandOver)(nil),
 		(*SupervisorOrder_Kill)(nil),
 		(*SupervisorOrder_SetDrain)(nil),
+		(*SupervisorOrder_ChangeData)(nil),
 		(*SupervisorOrder_Accept)(nil),
 		(*SupervisorOrder_AnnounceStop)(nil),
 		(*SupervisorOrder_CancelStop)(nil),
@@ -2802,7 +3075,7 @@ func file_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_proto_rawDesc), len(file_host_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

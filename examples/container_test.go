@@ -42,6 +42,7 @@ func TestContainers(t *testing.T) {
 		"an image of one file inherits its socket":                      testInheritedSocket,
 		"CI publishes an image for each commit":                         testPublishedImages,
 		"a container sees files that the host replaces":                 testReplacedFiles,
+		"a container is given new data in place":                        testContainerData,
 		"every process of a container finishes saving":                  testContainerSaves,
 		"a hostile image gets nowhere":                                  testHostileImage,
 		"a container has limits, and outlives its supervisor":           testContainerLimits,

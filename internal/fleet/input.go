@@ -37,7 +37,7 @@ func CheckInput(s *api.Service) error {
 	problems := []error{
 		CheckSelector("hosts", s.GetHosts()), CheckSelector("rollout.canary.hosts", s.GetPolicy().GetCanary().GetHosts()),
 		checkPaths("source.in_order", s.GetSource().GetInOrder()), checkEnvironment("run.env", s.Run, variableLayers(s.Run)[0]),
-		checkFiles(s), checkTryPolicy(s), checkExternal(s.GetSource()),
+		checkFiles(s), checkTryPolicy(s), checkConfirmCommands(s.Run), checkExternal(s.GetSource()),
 		checkShellText("run.command", s.Run.Command, filledInVariables(s.Run)),
 		checkShellText("run.health.command", s.Run.GetHealth().GetCommand(), filledInVariables(s.Run)),
 	}
@@ -143,6 +143,9 @@ func filledInVariables(run *api.Run) map[string]string {
 	}
 	for name, p := range run.Ports {
 		port(PortVariable(name), p.GetPort())
+	}
+	for name := range run.Reads {
+		variables[DataVariable(name)] = ""
 	}
 	if strings.HasPrefix(run.Data, "/") {
 		variables["DATA"] = run.Data

@@ -82,6 +82,7 @@ func FillDefaults(s *api.Service) {
 
 	orDefault(&s.Run, &api.Run{})
 	fillOnce(s)
+	fillData(s)
 	orDefault(&s.Run.DrainMs, DefaultDrain.Milliseconds())
 	dropIdleMarks(s)
 	fillAdvertise(s.Run)
@@ -173,7 +174,7 @@ func CheckService(s *api.Service) error {
 	run, health := s.GetRun(), s.GetRun().GetHealth()
 	inContainer := run.GetRuntime() == api.Run_RUNTIME_CONTAINER
 	need(inContainer || run.GetRuntime() == api.Run_RUNTIME_PROCESS, "run.runtime must be process or container")
-	need(inContainer || len(run.GetCommand()) > 0, "run.command is missing: give the command that starts the program")
+	need(inContainer || len(run.GetCommand()) > 0 || IsDataService(run), "run.command is missing: give the command that starts the program")
 	need(inContainer || len(run.GetMounts()) == 0, "run.mounts is only for containers: a process sees the whole host")
 	for _, mount := range run.GetMounts() {
 		path, _ := ParseMount(mount)
@@ -208,7 +209,7 @@ func CheckService(s *api.Service) error {
 	data := run.GetData()
 	need(data == "" || folderName.MatchString(data) || filepath.IsAbs(data) && data == filepath.Clean(data) && data != "/",
 		"run.data is %q, and must be a folder's name such as db, or an absolute path such as /srv/db", data)
-	problems = append(problems, checkVariables(run), checkPorts(run), checkHealthRequest(health))
+	problems = append(problems, checkVariables(run), checkPorts(run), checkHealthRequest(health), checkData(s))
 
 	p := s.GetPolicy()
 	last := 0.0
@@ -250,7 +251,7 @@ func CheckService(s *api.Service) error {
 	}
 
 	if traffic := p.GetTraffic(); traffic != nil {
-		need(run.GetFront() == api.Run_FRONT_HTTP, "rollout.traffic needs the http front, which sees each request: set run.front to http")
+		need(run.GetFront() == api.Run_FRONT_HTTP || IsDataService(run), "rollout.traffic needs the http front, which sees each request: set run.front to http")
 		need(traffic.WarmUpMs > 0 && traffic.WarmUpMs < p.GetBakeMs(),
 			"rollout.traffic needs a rollout.bake that is longer than its warm_up, which is %v", Millis(traffic.WarmUpMs))
 	}

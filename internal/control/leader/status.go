@@ -81,6 +81,7 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 		Incident: proto.CloneOf(cmp.Or(svc.Incident(api.Incident_KIND_PROGRAMS), svc.Incident(api.Incident_KIND_BUILDS))),
 	}
 	status.Shortage = proto.CloneOf(s.shortage(svc))
+	status.Readers, status.Reads = svc.Spec.Run.GetReaders(), fleet.DescribeReads(svc.Spec.Run)
 	status.Restart = svc.DescribeRestart()
 	status.After, status.Followers, status.Stranded = svc.Spec.After, fleet.FirstNames(svc.Followers), svc.Stranded()
 	status.RunsOnce, status.SingleRun = svc.RunsOnce(), svc.Goal.SingleRun

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/orders"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // A Registry answers questions about the fleet's nodes, keys and tokens. An Editor changes them.
@@ -33,6 +34,8 @@ type Services interface {
 	LosingMostTo(hosts *roaring.Bitmap) []string
 	// StoppedMostlyBy names the services that would have over half of their hosts drained, if these were too.
 	StoppedMostlyBy(hosts *roaring.Bitmap) []string
+	// ReadersBounds returns the bounds that a data service takes over from the programs that it restarts.
+	ReadersBounds(service string) []fleet.LabelBound
 
 	// Uncount takes hosts out of the count of every running rollout, and Recount puts them back wherever they have a place.
 	Uncount(hosts *roaring.Bitmap)
@@ -59,5 +62,16 @@ func (reg *Registry) ForDryRun(data *api.Snapshot) *Registry {
 	return &Registry{Ledger: orders.NewLedger(data), directory: reg.directory, revoked: reg.revoked}
 }
 
+// IsDryRun reports whether ForDryRun made the registry, so that other services may be missing from its state.
+func (reg *Registry) IsDryRun() bool { return reg.services == nil }
+
 // An Editor has the methods that change a Registry. Only package state may call them, while it applies a command or follows the log.
 type Editor struct{ *Registry }
+
+// ReadersBounds is that of Services.
+func (reg *Registry) ReadersBounds(service string) []fleet.LabelBound {
+	if reg.IsDryRun() {
+		return nil
+	}
+	return reg.services.ReadersBounds(service)
+}

@@ -14,6 +14,7 @@ import (
 // nil if none is due.
 type Tracker struct {
 	*Term
+	restarts  restartsInTurn
 	Rollbacks Rollbacks
 	Tryouts   Tryouts
 	silence   silenceTracker

@@ -111,11 +111,11 @@ func (p *progress) nextTurn() (Decision, bool) {
 	}
 	if p.PausedBy != "" {
 		d.Wait = Waitf("an operator to resume it (paused by %s)", p.PausedBy)
+	} else if chosen := p.withinProgramsBounds(p.svc, choice.chosen); !chosen.IsEmpty() {
+		d.Command = letSwitch(chosen)
+		d.Command.DeferToo = fleet.EncodeIfAny(roaring.And(choice.deferred, chosen))
 	} else if !choice.chosen.IsEmpty() {
-		d.Command = letSwitch(choice.chosen)
-		if !choice.deferred.IsEmpty() {
-			d.Command.DeferToo = fleet.EncodeHosts(choice.deferred)
-		}
+		d.Wait = Waitf("a turn under the program's rollout.max_unavailable, which its own rollouts and those of its data share")
 	}
 	return d, true
 }

@@ -49,12 +49,12 @@ func (t *Term) NextTurnBack(svc *state.Service) Decision {
 	d := Decision{Wait: Waitf("hosts to take their turns to roll back, under rollout.max_unavailable: %d switching, %d waiting",
 		fleet.Count(switching), fleet.Count(lingering)).Until(ends), AgainWithin: Urgently}
 	choice := live.turnsBack.get(live.replicas, func() turnChoice {
-		budget := t.budgetOfTurns(svc, svc.Spec.Policy.MaxUnavailable, boundsBack(svc, math.MaxInt), switching)
+		budget := t.budgetOfTurns(svc, svc.Bounds().MaxUnavailable, boundsBack(svc, math.MaxInt), switching)
 		c := turnChoice{chosen: roaring.New(), needed: budget.needed(lingering)}
 		if live.replicas.tooSoon(svc) {
 			return c
 		}
-		c.chosen = budget.choose(lingering)
+		c.chosen = t.withinProgramsBounds(svc, budget.choose(lingering))
 		c.chosen.Or(live.replicas.hurry(svc, lingering, c.chosen, fleet.Count(waiting)+fleet.Count(admitted), began, ends))
 		return c
 	})
@@ -102,7 +102,7 @@ func boundsBack(svc *state.Service, mostKept int) []fleet.LabelBound {
 	if !orderedOut && !slices.ContainsFunc(fleet.Releases(main.Goal), stopsFirst) && !slices.ContainsFunc(main.Recalls, leftByStop) {
 		mostKept = 0
 	}
-	bounds := fleet.LabelBounds(svc.Spec.Policy)
+	bounds := fleet.LabelBounds(svc.Bounds())
 	for i := range bounds {
 		bounds[i].Keep = min(bounds[i].Keep, mostKept)
 	}

@@ -34,7 +34,7 @@ func (tr *Track) TurnPolicy() *api.Policy {
 	if running := tr.Running().GetPolicy(); fleet.BoundsSwitching(running) {
 		return running
 	}
-	return tr.Spec.Policy
+	return tr.Bounds()
 }
 
 // Defer has hosts wait for their turns, if the service has bounds. It belongs in the command that assigns them another release. They
@@ -102,7 +102,7 @@ func (tr Editor) deferMissing(r *api.Rollout, proven *roaring.Bitmap) {
 // deferBorrowed has a host that stands in for canaries take a turn to begin a run, and another to go back. It finds those by what the
 // last goal has. After an incident the host may be the first of its shard to be up.
 func (tr Editor) deferBorrowed() {
-	if !fleet.KeepsReplicas(tr.Spec.Policy) {
+	if !fleet.KeepsReplicas(tr.Bounds()) {
 		return
 	}
 	for i, g := range tr.CanaryGroups {

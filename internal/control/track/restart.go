@@ -59,6 +59,8 @@ func (tr Editor) orderRestart(cmd *api.Command, req *api.RestartRequest) error {
 		return rejection.Conflictf("programs can be restarted once every controller has been upgraded")
 	case tr.Name() == fleet.AgentService:
 		return rejection.Invalidf("agents are restarted by the service manager of their hosts, which leaves the programs running")
+	case fleet.IsDataService(tr.Spec.Run):
+		return rejection.Invalidf("%s is data, and has no program: restart its readers, %s", tr.Name(), fleet.FirstNames(tr.Spec.Run.Readers))
 	case tr.Stable() == nil:
 		return rejection.Conflictf("no release of %s has succeeded, so there is nothing to restart", tr.Name())
 	case hosts.IsEmpty():

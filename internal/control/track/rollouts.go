@@ -161,7 +161,7 @@ func (tr *Track) newRollout(stage int, by string, release *api.Release) (*api.Ro
 	}
 	release.Rollout = tr.NewRolloutID(release.Build)
 	return &api.Rollout{
-		Id: release.Rollout, Service: tr.Name(), Release: release, Previous: tr.StableIn(stage), Policy: tr.Spec.Policy,
+		Id: release.Rollout, Service: tr.Name(), Release: release, Previous: tr.StableIn(stage), Policy: tr.policyForRollout(),
 		OrderedBy: by, Accepted: tr.registry.Now(), Stage: stageName, StageIndex: uint32(stage), SettingsRevision: release.SettingsRevision,
 		CountedHosts: fleet.EncodeHosts(counted), HostCount: uint32(counted.GetCardinality()),
 		CanaryHosts:   fleet.EncodeIfAny(roaring.And(tr.outOfCountAsCanaries(), tr.HostsIn(stage))),

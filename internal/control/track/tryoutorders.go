@@ -111,6 +111,8 @@ func (tr *Track) whyNoTryouts(on *api.Release) string {
 		return fmt.Sprintf("%s has run.once, and the end of a tryout could not undo what a run has done", tr.Name())
 	case tr.Spec.Source == nil || tr.BuildsElsewhere():
 		return fmt.Sprintf("builders do not build %s, so they can build no ref of it", tr.Name())
+	case fleet.IsDataService(tr.Spec.Run):
+		return fmt.Sprintf("%s is data, which its readers would load with all of their own rights", tr.Name())
 	case on == nil:
 		return fmt.Sprintf("no release of %s has succeeded, so there is none to compare with", tr.Name())
 	case fleet.KeepsData(on.Run) || fleet.KeepsData(tr.Spec.Run) || tr.DataHomeThrough != 0 && on.Sequence <= tr.DataHomeThrough:

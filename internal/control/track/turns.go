@@ -43,7 +43,7 @@ func (tr Editor) beginTurns(r *api.Rollout) {
 // beginTurnsBack makes the hosts of a recall wait, until its last call at the latest. A recall that is never due is no rollback,
 // and so must cost no shard a replica: its hosts wait for as long as that takes.
 func (tr Editor) beginTurnsBack(recall *api.Recall) {
-	if recall.DueFleetMs == 0 && fleet.KeepsReplicas(tr.Spec.Policy) {
+	if recall.DueFleetMs == 0 && fleet.KeepsReplicas(tr.Bounds()) {
 		leaving := slices.DeleteFunc(fleet.Releases(tr.Goal), func(r *api.Release) bool { return r.Id != recall.Release })
 		tr.Defer(fleet.Hosts(recall.Hosts), leaving...)
 		return
@@ -51,7 +51,7 @@ func (tr Editor) beginTurnsBack(recall *api.Recall) {
 	tr.DeferredReleases = slices.DeleteFunc(tr.DeferredReleases, func(r *api.Release) bool { return r.Id == recall.Release })
 	earlier, stable := tr.Turns, tr.Stable()
 	tr.Turns = nil
-	if !fleet.BoundsSwitching(tr.Spec.Policy) || stable == nil {
+	if !fleet.BoundsSwitching(tr.Bounds()) || stable == nil {
 		return
 	}
 	waiting := roaring.AndNot(fleet.Hosts(recall.Hosts), tr.Canaries())
@@ -77,7 +77,7 @@ func (tr Editor) beginTurnsBack(recall *api.Recall) {
 // not stop a shard's last replica which runs another release.
 func (tr *Track) turnsOfLaterRollbacks() *api.Turns {
 	t, now := tr.Turns, tr.registry.Now().FleetMs
-	if !fleet.KeepsReplicas(tr.Spec.Policy) || now < t.EndsFleetMs {
+	if !fleet.KeepsReplicas(tr.Bounds()) || now < t.EndsFleetMs {
 		return nil
 	}
 	later := &api.Turns{Waiting: t.Waiting, Admitted: t.Admitted, BeganFleetMs: t.BeganFleetMs, EndsFleetMs: math.MaxInt64}
@@ -96,7 +96,7 @@ func (tr *Track) turnsOfLaterRollbacks() *api.Turns {
 func (tr *Track) lastTurnMs() int64 {
 	last := tr.Turns.EndsFleetMs
 	for _, recall := range tr.Recalls {
-		if fleet.KeepsReplicas(tr.Spec.Policy) && slices.Contains(tr.Turns.Leaving, recall.Release) {
+		if fleet.KeepsReplicas(tr.Bounds()) && slices.Contains(tr.Turns.Leaving, recall.Release) {
 			last = max(last, recall.LastCallFleetMs)
 		}
 	}

@@ -104,6 +104,8 @@ type Config struct {
 	Secrets       Secrets // may be nil if no service has secrets
 	// FindFolders starts to look for a release's lasting folders, and calls done later. It may be nil if the host has no real disk.
 	FindFolders func(service string, find reconcile.FindFolders, done func(keepsHome bool, err error))
+	// DataInUse, if set, is told of each build of a data service that is offered to programs. It must not block.
+	DataInUse func(service, build string)
 	// Renew starts to fetch a new certificate for the Identity, and does not block. It may be nil if labels never change.
 	Renew func()
 	// Entropy supplies the nonces of asks, and Random the jitter of waits.
@@ -126,6 +128,10 @@ type Agent struct {
 	kept []string
 	// node is what the certificate said at the last step.
 	node *api.Node
+
+	// hasData says that some service is a data service. stepData is due if dataIsStale, and otherwise at dataWake.
+	hasData, dataIsStale bool
+	dataWake             time.Duration
 
 	link    link
 	search  search
@@ -282,6 +288,8 @@ func (a *Agent) adoptGoal(signed *api.Signed) error {
 		return nil
 	}
 	s.goal = signed
+	s.noteKind(goal)
+	a.followKind(s)
 	a.Builds.SetHosts(s.name, goal.Hosts)
 	s.log.Debug("new goal", "epoch", goal.Epoch)
 	if a.Tracer != nil {

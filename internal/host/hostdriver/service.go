@@ -37,6 +37,16 @@ type service struct {
 	bottleneck bottleneckMeter
 	programs   programWatch
 
+	// state is the last that the supervisor sent, and lastOrder the number of the last order for that or for its stand-in.
+	state     *api.SupervisorState
+	lastOrder uint64
+	// isData says that the goal is that of a data service, and data is then its stand-in for a supervisor.
+	isData             bool
+	data               *dataHolder
+	saidToWaitFor      string
+	blame              blame
+	isFromEarlierAgent bool
+
 	// The rest is the outcome of the last step.
 	wakeAt time.Duration
 	need   reconcile.Need
@@ -73,10 +83,12 @@ func (a *Agent) position(name string) (int, bool) {
 }
 
 func (a *Agent) addService(name string, memory *api.HostMemory, goal *api.Goal) *service {
-	s := &service{name: name, log: a.Log.With("service", name)}
+	s := &service{name: name, log: a.Log.With("service", name), isFromEarlierAgent: goal != nil}
 	s.machine = reconcile.New(a.Env.Now(), reconcile.Config{
 		Host: a.Identity.Node(), ProofKey: a.Identity.ProofKey(), Nonce: a.newNonce, Holding: a.Builds.Holding,
 		MissingSecret: func(refs []*api.SecretRef) error { return a.Secrets.Missing(name, refs) },
+		Offered:       func(data string) reconcile.Offer { return a.offerTo(name, data) },
+		Excused:       func(program uint64) (excused, known bool) { excused, known = s.blame.excused[program]; return },
 		KeepsFolders:  a.FindFolders != nil && name != fleet.AgentService,
 	}, memory, goal)
 	s.supervisor = a.Env.ConnectSupervisor(name, func(state *api.SupervisorState) {
@@ -84,10 +96,16 @@ func (a *Agent) addService(name string, memory *api.HostMemory, goal *api.Goal) 
 			s.supervisorVersion = cmp.Or(state.FleetwaveVersion, "unknown")
 		}
 		a.noteEvents(s, state)
-		s.touch().Supervisor(state)
+		s.state = state
+		if a.followKind(s); s.data == nil {
+			s.touch().Supervisor(a.shareRequests(s, state))
+		}
+		a.dataIsStale = a.dataIsStale || a.hasData || slices.ContainsFunc(state.Programs, func(p *api.Program) bool { return len(p.Data) > 0 })
 	})
 	i, _ := a.position(name)
 	a.services = slices.Insert(a.services, i, s)
+	s.noteKind(goal)
+	a.followKind(s)
 	return s
 }
 
@@ -100,15 +118,19 @@ func (a *Agent) newNonce() []byte {
 // stepServices steps only the machines that are due, since most events concern one service or none.
 func (a *Agent) stepServices(now time.Duration) (wake time.Duration) {
 	stepped := false
+	a.stepData(now)
 	for _, s := range a.services {
 		if now >= s.wakeAt {
 			a.stepService(s)
 			stepped = true
 		}
-		wake = earliest(wake, s.wakeAt)
 	}
 	if stepped {
 		a.removeUnusedBuilds()
+	}
+	wake = a.stepData(now)
+	for _, s := range a.services {
+		wake = earliest(wake, max(s.wakeAt, now)) // A data service and its readers make each other's steps due.
 	}
 	return wake
 }
@@ -141,6 +163,18 @@ func (a *Agent) stepService(s *service) {
 		s.log.Warn(trouble)
 	}
 	s.report = report
+	if a.hasData {
+		a.afterStep(s)
+	}
+}
+
+// order gives an order to a service's supervisor, or to its stand-in.
+func (a *Agent) order(s *service, order *api.SupervisorOrder) {
+	if s.lastOrder = order.Number; s.data == nil {
+		s.supervisor.Send(order)
+	} else {
+		a.orderData(s, order)
+	}
 }
 
 // removeUnusedBuilds does nothing until every service knows which builds it needs.
@@ -179,7 +213,7 @@ func (a *Agent) carryOut(s *service, action reconcile.Action) {
 		if action.Order.Order != nil { // An order with nothing in it is only a ping.
 			level = slog.LevelInfo
 		}
-		s.supervisor.Send(action.Order)
+		a.order(s, action.Order)
 	case action.Ask != nil:
 		a.ask(action.Ask)
 	case action.Proof != nil:

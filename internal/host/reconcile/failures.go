@@ -105,13 +105,20 @@ func (f *failures) countFailures() {
 		}
 		// If a new rollout has brought the same release again, the failure belongs to the new rollout.
 		r := first(func(r *api.Release) bool { return runs(p, r) }, append([]*api.Release{f.target()}, f.known()...)...)
+		excused, known := false, true
+		if len(p.Data) > 0 && f.Excused != nil {
+			excused, known = f.Excused(p.Id)
+		}
 		switch {
-		case r == nil:
+		case !known:
+			continue
+		case r == nil || excused:
 		case p.Fault == api.Program_FAULT_HOST:
 			f.noteFailure(r, p, p.Why, true)
 		default:
 			damaged, known := f.damagedAt(r.Build, time.Duration(p.FaultNs))
-			if !known {
+			dataDamaged, dataKnown := f.dataDamagedAt(p)
+			if damaged = damaged || dataDamaged; !known || !dataKnown {
 				continue
 			}
 			why := p.Why

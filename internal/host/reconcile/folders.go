@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // A host finds a release's lasting folders before it stops another program for it, and again just before the start. A folder that is
@@ -43,7 +44,7 @@ var errFoldersHang = errors.New("the disk with its folders does not answer")
 func (m *Machine) hasFolders(r *api.Release) bool {
 	last := m.folders[r.Id]
 	switch {
-	case !m.KeepsFolders:
+	case !m.KeepsFolders || fleet.IsDataService(r.Run):
 		return true
 	case last == nil:
 		last = &folderSearch{release: r}

@@ -20,9 +20,9 @@ type hostLoss struct {
 }
 
 // mustSaveRunning is the last step before a start. It reports whether the start must wait for a save. Agents are left out, since the
-// launcher keeps such a record of them.
+// launcher keeps such a record of them. So is data, which an agent that has only restarted may not find in use.
 func (f *failures) mustSaveRunning(r *api.Release) bool {
-	if r != f.assigned.Release || !f.hasCandidate() || f.goal.Service == fleet.AgentService {
+	if r != f.assigned.Release || !f.hasCandidate() || f.goal.Service == fleet.AgentService || fleet.IsDataService(r.Run) {
 		return false
 	}
 	f.hostLoss.startsBy = f.now + diskPatience + fleet.PermitLife

@@ -15,6 +15,7 @@ type programs struct {
 	orders, awaited uint64               // the number of the last order, and of the last that changes anything
 	lastProgram     uint64               // the highest program id seen or given out
 	supervisorInUse bool                 // a supervisor may be running or have claimed ports, and has not been told to exit
+	outdated        []uint64             // the programs that are to be replaced for their data's sake
 	servedUntil     time.Duration        // when something healthy was last serving
 }
 
@@ -58,7 +59,7 @@ func (ps *programs) serving() *api.Program {
 func (s *situation) liveProgram(r *api.Release) *api.Program {
 	return s.program(func(p *api.Program) bool {
 		recovered := p.Healthy && p.Phase == api.Program_PHASE_SERVING && s.exclusive(r, r)
-		return runs(p, r) && (!faulty(p) || recovered) && p.Phase != api.Program_PHASE_DRAINING
+		return runs(p, r) && (!faulty(p) || recovered) && p.Phase != api.Program_PHASE_DRAINING && !s.isOutdated(p)
 	})
 }
 
@@ -68,7 +69,7 @@ func (ps *programs) served() bool { return ps.serving().GetHealthy() }
 // isSpare reports whether the program was started beside one of the same release that still serves without a fault.
 func (ps *programs) isSpare(p *api.Program) bool {
 	old := ps.serving()
-	return runs(old, p.Release) && !faulty(old) && old.Id < p.Id
+	return runs(old, p.Release) && !faulty(old) && !ps.isOutdated(old) && old.Id < p.Id
 }
 
 func runs(p *api.Program, r *api.Release) bool {

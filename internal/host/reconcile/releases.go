@@ -18,6 +18,7 @@ type releases struct {
 	memory   *api.HostMemory // what the host keeps on disk about the service
 	dirty    bool            // memory has changed since the last Save began
 	home     homeState
+	offering offering
 	folders  map[string]*folderSearch // by release
 
 	// These are by rollout, and only for failures since the agent started.

@@ -124,6 +124,8 @@ func (m *Machine) trouble() string {
 		return fmt.Sprintf("%s %s", name(release), m.record(release).LastFailure)
 	case m.verificationOf(release.Build) != nil && m.verificationOf(release.Build).err != nil:
 		return fmt.Sprintf("%s failed verification: %v", name(release), m.verificationOf(release.Build).err)
+	case m.waitsForData() != nil:
+		return m.waitsForData().Error()
 	case m.secretTrouble(release) != nil:
 		return fmt.Sprintf("cannot start %s: %v", name(release), m.secretTrouble(release))
 	case m.supervisor.GetExiting():

@@ -21,6 +21,9 @@ func (f *failures) target() *api.Release {
 	if f.hasCandidate() && f.folderTrouble(release) != nil && fallback != nil && !f.served() {
 		return fallback
 	}
+	if f.hasCandidate() && fallback != nil && (f.offering.standsAside || f.prefersFallbackForData(release, fallback)) {
+		return fallback
+	}
 	if !f.gaveUp(release) || fallback == nil {
 		return release
 	}

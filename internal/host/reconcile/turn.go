@@ -19,6 +19,9 @@ type turn struct {
 // few hosts at a time. Such a program is never started again, and its first fault ends the wait. A deferred host waits too.
 func (m *Machine) awaitsTurn() bool {
 	p := m.serving()
+	if m.isOutdated(p) {
+		return false // The host has had a turn for its data.
+	}
 	if m.isDeferred(p) {
 		return true
 	}

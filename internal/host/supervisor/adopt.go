@@ -151,6 +151,7 @@ func (s *supervisor) adopt(sockets []*os.File) (secretsDirs []string, err error)
 	}
 	p.setFrontKinds()
 	s.closeUnusedFronts()
+	s.resumeReloads(p)
 	s.save()
 	go func() {
 		defer s.end(p)

@@ -175,6 +175,9 @@ func (s spec) execRunc() error {
 	for _, path := range s.Shared {
 		c.Mounts = append(c.Mounts, oci.Mount{Path: path, Writable: path != s.SecretsDir})
 	}
+	for place, dir := range s.Data.sources() {
+		c.Mounts = append(c.Mounts, oci.Mount{Path: place, Source: dir})
+	}
 	self, files := fmt.Sprint("/proc/self/fd/", selfFD), selfFD-2
 	if s.Container.Joins {
 		return c.Join(namespaceFD, oci.Command{Args: []string{self, "supervisor", "launch"}, Files: files})

@@ -68,6 +68,9 @@ func (s *supervisor) awaitReady(ctx context.Context, p *program) error {
 		if errors.Is(err, errNotItsListener) && p.takenPort() != nil {
 			return err
 		}
+		if err == nil {
+			err = s.confirmFirstData(ctx, p)
+		}
 		if ctx.Err() != nil {
 			break
 		}

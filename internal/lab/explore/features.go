@@ -34,6 +34,8 @@ const (
 	SlowBuilds Feature = "slow-builds"
 	// Order plays three services of one branch, each after the one before, in place of the usual one. A run has it only if it is asked for.
 	Order Feature = "order"
+	// Data replaces the run by one with a program and its data services, and none of the other features. A run has it only if it is asked for.
+	Data Feature = "data"
 	// Pins has operators pin and unpin hosts. A run has it only if it is asked for.
 	Pins Feature = "pins"
 	// Tryouts has operators try unmerged code on a few hosts. A run has it only if it is asked for.
@@ -48,7 +50,7 @@ const (
 )
 
 // Features lists them all. A seed draws each by itself, so any range of seeds mixes them in every way.
-var Features = []Feature{Canaries, Reverts, Stages, StopFirst, Turns, Outages, Settings, UntidyGit, GoingBack, SlowServers, LostHosts, SlowBuilds, Order, Pins, Shards, Tryouts, Teams, Hotfixes}
+var Features = []Feature{Canaries, Reverts, Stages, StopFirst, Turns, Outages, Settings, UntidyGit, GoingBack, SlowServers, LostHosts, SlowBuilds, Order, Data, Pins, Shards, Tryouts, Teams, Hotfixes}
 
 // A Mix overrides a seed's draw of some features. The zero Mix overrides none.
 type Mix map[Feature]bool
@@ -82,7 +84,7 @@ func (w *run) drawFeatures(seed uint64, mix Mix) {
 		switch f {
 		case GoingBack:
 			w.has[f] = seed%2 == 1
-		case SlowServers, LostHosts, Order, SlowBuilds, Pins, Shards, Tryouts, Teams, Hotfixes:
+		case Data, SlowServers, LostHosts, Order, SlowBuilds, Pins, Shards, Tryouts, Teams, Hotfixes:
 		default:
 			w.has[f] = w.chance(0.5)
 		}

@@ -101,7 +101,7 @@ func (c *supervisorClient) Send(order *api.SupervisorOrder) {
 // announce sends the agent the supervisor's state.
 func (s *Supervisor) announce() {
 	c, process := s.client, s.Host.Programs
-	state := &api.SupervisorState{Version: 1, Done: c.done, AtNs: s.bootNs(), Advertises: true}
+	state := &api.SupervisorState{Version: 1, GivesData: true, Done: c.done, AtNs: s.bootNs(), Advertises: true}
 	for _, p := range s.Programs {
 		shown := proto.CloneOf(p.Program)
 		if p.failedChecks > 0 || !p.Healthy {
@@ -146,6 +146,8 @@ func (s *Supervisor) obey(order *api.SupervisorOrder) {
 		if p := s.find(o.CancelStop); p != nil {
 			p.StopAnnouncedNs = 0
 		}
+	case *api.SupervisorOrder_ChangeData:
+		s.changeData(order, o.ChangeData)
 	case *api.SupervisorOrder_Stop:
 		if p := s.find(o.Stop); p != nil && (order.MakeWay == nil || s.bootNs() < order.MakeWay.ByNs) {
 			s.observe(p, IsStopped, order)
@@ -169,6 +171,7 @@ func (s *Supervisor) start(order *api.SupervisorOrder, start *api.StartProgram) 
 	s.observe(p, Starts, order)
 
 	p.behaviour = process.World.Model.Behaviour(s.Host, start.Release)
+	s.giveData(p, start.Data)
 	launch, timeout := process.delay(Launch), fleet.Millis(start.StartTimeoutMs)
 	switch ready := launch + p.behaviour.Start.Duration(); {
 	case p.behaviour.Kind == scenario.CrashOnStart:
@@ -207,6 +210,9 @@ func (s *Supervisor) timeOut(p *Program, cause string) {
 func (s *Supervisor) getReady(p *Program) {
 	s.observe(p, GetsReady, nil)
 	p.Phase, p.Healthy, p.ReadyNs = api.Program_PHASE_READY, true, s.bootNs()
+	for _, v := range p.Data {
+		s.useData(p, v)
+	}
 	switch lasts, check := p.behaviour.S.Duration(), p.Release.Run.Health; p.behaviour.Kind {
 	case scenario.CrashAfter:
 		s.unlessStopped(p, lasts, func() { s.crash(p, "") })

@@ -54,6 +54,9 @@ type app struct {
 	// preparations counts the orders so far that change nothing for hosts, so that the command as a whole can still be refused.
 	preparations int64
 
+	// started, if set, is told of the rollout that ship has ordered, and says whether to follow it.
+	started func(*api.Rollout) (follow bool)
+
 	// Set by connect.
 	id     *identity.Identity
 	client *client.Client

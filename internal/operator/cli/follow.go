@@ -25,6 +25,7 @@ func (a *app) watchCommand() *cobra.Command {
 	var (
 		timeout  time.Duration
 		revision uint32
+		each     bool
 	)
 	c := command("watch SERVICE|ROLLOUT", "Follow a rollout to its end",
 		a.connected(func(ctx context.Context, args []string) error {
@@ -33,10 +34,15 @@ func (a *app) watchCommand() *cobra.Command {
 				ctx, cancel = context.WithTimeout(ctx, timeout)
 				defer cancel()
 			}
+			if each {
+				return a.watchEach(ctx, args[0])
+			}
 			return a.watch(ctx, args[0], revision)
 		}))
 	c.Flags().DurationVar(&timeout, "timeout", 0, "stop watching after this long, and exit with code 5 (outcome unknown)")
 	c.Flags().Uint32Var(&revision, "revision", 0, "follow the rollout of the settings with this `number`, even if it has ended")
+	eachFlag(c, &each, "follow the newest rollout of each of its services")
+	c.MarkFlagsMutuallyExclusive("each", "revision")
 	return a.onService(c)
 }
 

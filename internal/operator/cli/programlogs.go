@@ -38,11 +38,13 @@ const (
 // programLogs prints the output of a service's programs on one or several hosts.
 type programLogs struct {
 	*app
-	hosts  api.ListHostsRequest
-	labels []string
-	limit  uint32
-	bytes  int64
-	follow bool
+	hosts api.ListHostsRequest
+	// program is the service whose log is read.
+	program string
+	labels  []string
+	limit   uint32
+	bytes   int64
+	follow  bool
 	// labelled is whether each line begins with its host's name. It does unless one host was asked for by name.
 	labelled bool
 
@@ -96,13 +98,14 @@ func (l *programLogs) readSearch() (err error) {
 	if l.pattern != "" && !l.follow && !flags.Changed("limit") {
 		l.limit = 0
 	}
-	l.searchFor = &api.SearchLogRequest{Service: l.hosts.Service, Pattern: l.pattern, MaxLines: l.lines, Following: l.follow}
+	l.searchFor = &api.SearchLogRequest{Service: l.program, Pattern: l.pattern, MaxLines: l.lines, Following: l.follow}
 	l.searchFor.SinceUnixMs, l.searchFor.UntilUnixMs, err = l.period.bounds(clock.Wall())
 	return err
 }
 
 func (l *programLogs) run(ctx context.Context, args []string) (err error) {
 	l.hosts.Service, l.hosts.OnlyNodes = args[0], true
+	l.program = l.programOf(ctx, args[0])
 	if err := l.readSearch(); err != nil {
 		return err
 	}
@@ -193,7 +196,7 @@ func (l *programLogs) followAll(ctx context.Context, hosts []*api.HostStatus, fo
 // print prints the end of one host's log. With --follow it goes on until ctx ends, and outlasts a host that is away.
 func (l *programLogs) print(ctx context.Context, host *api.Node) error {
 	agent := apiconnect.NewHostClient(l.http, "https://"+host.Address, connect.WithReadMaxBytes(maxLogBytes))
-	request := &api.ProgramLogRequest{Service: l.hosts.Service, MaxBytes: l.bytes}
+	request := &api.ProgramLogRequest{Service: l.program, MaxBytes: l.bytes}
 	var unfinishedLine []byte
 	for reachable := true; ; {
 		asking, cancel := context.WithTimeout(ctx, logTimeout)

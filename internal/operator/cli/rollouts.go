@@ -196,11 +196,13 @@ func (a *app) printRollout(r *api.Rollout) {
 
 func (a *app) rollbackCommand() *cobra.Command {
 	var request api.RollbackRequest
-	var dryRun bool
+	var dryRun, each bool
 	c := a.order("rollback SERVICE", "End the running rollout, or else undo the last success, and bar its build",
 		func(ctx context.Context, key string, args []string) error {
 			request.Key, request.Service = key, args[0]
-			if dryRun {
+			if each {
+				return a.rollBackEach(ctx, &request)
+			} else if dryRun {
 				return a.previewRollback(ctx, &request)
 			} else if err := a.aim(ctx, &request); err != nil {
 				return err
@@ -234,6 +236,8 @@ func (a *app) rollbackCommand() *cobra.Command {
 	c.Flags().Uint32Var(&request.SecretVersion, "version", 0, "with --secret, the `version` to take away (default: look it up)")
 	c.Flags().BoolVar(&dryRun, "dry-run", false, "show all that would change, in this service and in those that come after it, and change nothing")
 	c.Flags().BoolVar(&request.Alone, "alone", false, "leave the services that come after this one as they are, even if they were built on what goes")
+	eachFlag(c, &each, "undo what was last shipped to its services")
+	c.MarkFlagsMutuallyExclusive("each", "dry-run")
 	c.MarkFlagsMutuallyExclusive("secret", "rollout")
 	c.MarkFlagsMutuallyExclusive("to", "secret", "stage")
 	return a.onService(c)

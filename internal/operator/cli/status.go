@@ -170,6 +170,7 @@ func (a *app) printService(s *api.ServiceStatus, problems []diagnosis.Problem, n
 		t.add("Home", homeIsDataUnstated)
 	}
 	addOrder(t, s)
+	addData(t, s)
 	addStages(t, s.Stages)
 	if s.StableBuild != "" && len(s.Stages) == 0 {
 		t.add("Stable", describeRelease(&api.Release{Build: s.StableBuild, Commit: s.StableCommit, BuiltFrom: s.StableBuiltFrom, Without: s.StableWithout}))

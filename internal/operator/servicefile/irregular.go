@@ -28,11 +28,16 @@ var renamed = map[string]string{
 	"Policy.max_unavailable_per_rack": "max_unavailable.per_rack", "Policy.max_unavailable_per": "max_unavailable.per",
 	"TrafficPolicy.observe_only": "", "Comparison.pass_if_missing": "", "Comparison.header_secrets": "",
 
+	"Service.family": "", "Read.reload": "", "Read.signal": "", "Read.request_path": "", "Read.confirm_path": "confirm.http", "Read.confirm_command": "confirm.command",
+
 	"Window.days": "", "Window.from_minute": "", "Window.to_minute": "",
 }
 
 // writeService adds the keys under run that are stored beside it.
 func writeService(s *api.Service) *yaml.Node {
+	if fleet.IsDataService(s.Run) {
+		return writeDataService(s)
+	}
 	file := outline{writeMessage(s.ProtoReflect())}
 	if s.StartFirstStated {
 		file.put("run.replace", plain("start-first"))
@@ -81,6 +86,8 @@ func writeIrregular(section outline, m proto.Message) {
 		putIf(m.StopSignalStated || m.StopSignal != "" && m.StopSignal != "SIGTERM", "stop_signal", m.StopSignal)
 		putIf(m.SignalMainFirst, "stop_signal_to", "main")
 		putIf(m.ProxyProtocol != 0, "proxy_protocol", fmt.Sprint("v", m.ProxyProtocol))
+	case *api.Read:
+		writeReload(section, m)
 	case *api.Override:
 		writeSecrets(section, m.Secrets)
 	case *api.Resources:

@@ -24,6 +24,10 @@ func serviceFields(s *api.Service) fields {
 		"run": section(&s.Run, func(r *api.Run) fields { return runFields(r, s) }),
 		// Labels, each with a value or a list. A host must match all. `name`, `region` and `rack` count too. Default: all hosts. A service with secrets must state it, as `{}` for all.
 		"hosts": func(v value) { s.Hosts = selector(v) },
+		// The services whose programs may read this one's files. It makes this a [data service](DATA.md), which has no `run`.
+		"readers": func(v value) { s.Run = &api.Run{Readers: v.texts()} },
+		// One label with its values, as in `{shard: 0..11}` or `{language: [en, de]}`. It declares a data service `NAME-VALUE` for each, on the hosts with that value.
+		"for_each": func(v value) { v.family = readFamily(v) },
 		// Up to 8 URLs that get signed webhooks.
 		"notify": func(v value) { s.Notify = v.texts() },
 		// How a new release reaches the hosts.
@@ -52,7 +56,7 @@ func sourceFields(s *api.Source) fields {
 		"branch": text(&s.Branch),
 		// Run by `bash -e -o pipefail` in a new checkout. Leave it out, with `output`, if your own CI builds.
 		"build": textOrNone(&s.BuildCommand),
-		// The file or folder that the build leaves, less any `.git`. A symlink or the whole checkout is uploaded without deltas.
+		// The file or folder that the build leaves, less any `.git`. A symlink or the whole checkout is uploaded without deltas. A data service needs no `build` for a folder of the repository.
 		"output": textOrNone(&s.Output),
 		// Run once the output is hashed, such as `sha256sum -c out.sums`. After a failure the commit is built once more.
 		"verify": text(&s.VerifyCommand),
@@ -178,6 +182,8 @@ func runFields(r *api.Run, s *api.Service) fields {
 		"limits": section(&r.Limits, limitFields),
 		// A name or an absolute path for a folder that outlives builds, given in `$DATA`. It cannot be changed once hosts have used it.
 		"data": text(&r.Data),
+		// The [data](DATA.md) that the program reads, by name. It finds each in `$DATA_NAME`, and is not started without it.
+		"reads": func(v value) { r.Reads = reads(v) },
 		// Fixes `$PORT`, and needs `stop-first`. Default: a free one.
 		"port": func(v value) { r.Port = v.count() },
 		// Further TCP ports by name, each given in `$PORT_NAME`. All move in one switch.
@@ -192,6 +198,30 @@ func runFields(r *api.Run, s *api.Service) fields {
 		},
 		// Has the front answer a readiness path for load balancers, and fail it before every planned stop. It needs an `http` front.
 		"advertise": section(&r.Advertise, advertiseFields),
+	}
+}
+
+func readFields(r *api.Read) fields {
+	return fields{
+		// The data service. Default: the entry's own name.
+		"service": text(&r.Service),
+		// The label of the data service's `for_each`. Each host reads the service for its own value.
+		"by": text(&r.By),
+		// How the program gets new data: `restart`; or in place, by `SIGHUP`, `SIGUSR1`, `SIGUSR2`, `SIGWINCH`, a path to POST to, or `watch` if it notices by itself. Default: `restart`.
+		"reload": reload(r),
+		// How the program says which version it has loaded. A reload in place needs it.
+		"confirm": func(v value) { v.fields(confirmFields(r)) },
+		// How long a reload in place may take. Default: `health.start_timeout`.
+		"timeout": positiveMillis(&r.TimeoutMs),
+	}
+}
+
+func confirmFields(r *api.Read) fields {
+	return fields{
+		// A path to GET. The answer must contain the target of the link `$DATA_NAME`, as it was when the program loaded it.
+		"http": text(&r.ConfirmPath),
+		// A command that prints the same.
+		"command": command(&r.ConfirmCommand),
 	}
 }
 

@@ -64,14 +64,15 @@ func ParseAll(filename string, text []byte) (services []*api.Service, err error)
 	for _, document := range file.documents(text) {
 		for _, item := range document.items() {
 			item.reader = &reader{lines: map[string]int{"": item.line}}
-			s := readService(item)
-			if first, repeated := lineOf[s.Name]; repeated && s.Name != "" {
-				item.note(item.lines["name"], "the service %s is also described on line %d: keep one", s.Name, first)
+			for _, s := range readServices(item) {
+				if first, repeated := lineOf[s.Name]; repeated && s.Name != "" {
+					item.note(item.lines["name"], "the service %s is also described on line %d: keep one", s.Name, first)
+				}
+				services, lineOf[s.Name] = append(services, s), item.lines["name"]
 			}
 			for _, p := range item.problems {
 				file.note(p.line, "%s", p.message)
 			}
-			services, lineOf[s.Name] = append(services, s), item.lines["name"]
 		}
 	}
 	if len(services) == 0 && len(file.problems) == 0 {
@@ -80,15 +81,28 @@ func ParseAll(filename string, text []byte) (services []*api.Service, err error)
 	if err := file.errorIn(filename); err != nil {
 		return nil, err
 	}
+	dataFirst(services)
 	return services, nil
 }
 
-func readService(v value) *api.Service {
+// readServices reads one declaration, which with for_each stands for several services.
+func readServices(v value) []*api.Service {
 	s := &api.Service{Policy: &api.Policy{}}
 	// Check the rules only if every value could be read: an unreadable one would be reported a second time, as missing.
 	if v.fields(serviceFields(s)); len(v.problems) > 0 {
-		return s
+		return []*api.Service{s}
 	}
+	services := members(v, s)
+	for _, s := range services {
+		if len(v.problems) == 0 {
+			finishService(v, s)
+		}
+	}
+	return services
+}
+
+// finishService fills in a service's defaults, and checks it.
+func finishService(v value, s *api.Service) {
 	unstated := fleet.CheckHostsStated(s)
 	if !s.Run.GetOnce() {
 		fleet.FillWaves(s.Policy, v.lines["rollout.bake"] > 0)
@@ -103,7 +117,6 @@ func readService(v value) *api.Service {
 			v.note(v.lineOfSubject(message), "%s", message)
 		}
 	}
-	return s
 }
 
 // ChangedSections returns the top-level keys of the service file under which two services differ.
@@ -122,4 +135,4 @@ func ChangedSections(a, b *api.Service) (keys []string) {
 }
 
 // keyOfField lists the fields of api.Service whose key in the file has a different name.
-var keyOfField = map[protoreflect.Name]string{"policy": "rollout", "start_first_stated": "run"}
+var keyOfField = map[protoreflect.Name]string{"policy": "rollout", "start_first_stated": "run", "family": "for_each"}

@@ -27,6 +27,7 @@ type problem struct {
 type reader struct {
 	lines    map[string]int // by the key's full path, such as run.health.http; under "" is the first line
 	problems []problem
+	family   family // what for_each says
 }
 
 // maxProblems is the most that are reported, and each is cut short too. One mistake under an anchor could otherwise fill many screens.

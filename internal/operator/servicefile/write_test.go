@@ -15,8 +15,8 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 )
 
-// notInFiles has the fields that only the controllers fill in.
-var notInFiles = []string{"SecretRef.version", "SecretRef.id"}
+// notInFiles has the fields that only the controllers fill in, and one that no single key sets. data_test.go tries that.
+var notInFiles = []string{"Service.family", "SecretRef.version", "SecretRef.id"}
 
 // samples has values for the fields that a file cannot give any value of their type.
 var samples = map[string]any{
@@ -39,6 +39,12 @@ func complete(m proto.Message) {
 		}
 		if m.StopSignalStated || m.StopSignal != "" {
 			m.StopSignalStated, m.StopSignal = true, "SIGINT"
+		}
+	case *api.Read:
+		if m.Reload == api.Read_RELOAD_SIGNAL || m.Signal != "" {
+			m.Reload, m.Signal = api.Read_RELOAD_SIGNAL, "SIGHUP"
+		} else if m.Reload == api.Read_RELOAD_REQUEST || m.RequestPath != "" {
+			m.Reload, m.RequestPath = api.Read_RELOAD_REQUEST, "/reload"
 		}
 	case *api.SecretRef:
 		m.Name = "db"

@@ -208,6 +208,9 @@ func copyProgramLog(ctx context.Context, w io.Writer, caller *session, service, 
 	httpClient := wire.HTTPClient(caller.id, api.Role_ROLE_HOST)
 	defer httpClient.CloseIdleConnections()
 	agent := apiconnect.NewHostClient(httpClient, "https://"+found.Hosts[0].Node.Address, connect.WithReadMaxBytes(maxProgramLogBytes))
+	if data, _ := caller.client.GetService(ctx, &api.GetServiceRequest{Service: service}); len(data.GetService().GetRun().GetReaders()) > 0 {
+		service = data.Service.Run.Readers[0] // Data has no output of its own.
+	}
 	log, err := agent.GetProgramLog(ctx, &api.ProgramLogRequest{Service: service})
 	if err == nil {
 		_, err = w.Write(log.Text)

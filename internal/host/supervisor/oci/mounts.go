@@ -1,6 +1,7 @@
 package oci
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -20,6 +21,8 @@ import (
 type Mount struct {
 	Path     string
 	Writable bool
+	// Source, if set, is the path of the host that appears there instead.
+	Source string `json:",omitempty"`
 }
 
 // HostPaths returns all that the container is given of the host, with each folder before what is in it.
@@ -68,7 +71,7 @@ func (c Container) prepareMounts(root string) ([]specs.Mount, error) {
 
 // bindAt mounts the host's path at a new name.
 func (m Mount) bindAt(name string) (isFolder bool, err error) {
-	file, err := contain.OpenTrusted(m.Path)
+	file, err := contain.OpenTrusted(cmp.Or(m.Source, m.Path))
 	if err != nil {
 		return false, err
 	}

@@ -33,7 +33,7 @@ export function servicePage({status, problems, rollout, detail, shipped, now}) {
   return [top, notes, progressCard(status), traffic, stagesCard(status, detail, now), commits, h('div.columns',
     h('div', troubledCard(status, detail), !status.runsOnce && mapCard(status), plotCard(shipped, detail.commits, status.stages[0]), missing,
       barsCard(service, detail.barred)),
-    h('div', story, hotfixCard(status), tryoutsCard(service, status.tryouts), pinsCard(service, status.pins), canariesCard(status.canaries, now), history, bytesCard(status)))];
+    h('div', story, dataCard(status), hotfixCard(status), tryoutsCard(service, status.tryouts), pinsCard(service, status.pins), canariesCard(status.canaries, now), history, bytesCard(status)))];
 }
 
 function missingDetail({unread, overdue, error}) {
@@ -211,6 +211,10 @@ const canariesCard = (canaries, now) => canaries && card('Canaries',
     run.group, [run.commit ? commitLink(run.commit) : 'The stable build', h('span.why.quiet', partInTrial(run))],
     duration(elapsed(run.started, now)),
     badge(run.opened ? canaryResults[run.result] : ['idle', 'Fetching'])])) : h('p.quiet', 'No build is being tried.'));
+
+const dataCard = ({readers, reads}) => readers.length + reads.length > 0 && h('div', {id: 'data'},
+  readers.length > 0 ? card('Data', 'A host is healthy once these programs are healthy on it', readers.map(reader => h('p', h('a', {href: link({service: reader})}, reader))))
+    : card('Data that it reads', null, reads.map(read => h('p', read))));
 
 const hotfixCard = ({service, hotfixes}) => hotfixes.length > 0 && h('div', {id: 'hotfix'}, card('Hotfix', null,
   hotfixes.map(({id, ref, description, holds}) => [h('p', `${description}.`), holds && orderButton('endHotfix', {service, hotfix: id, ref})])));

@@ -1,0 +1,136 @@
+package state
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/rejection"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// Hosts join a data service to the programs that read it. The controllers only refuse the files and orders that would leave a program
+// without its data.
+
+// dataFrom is the version of the state from which every controller knows data services.
+const dataFrom = 4
+
+// checkData refuses a service file that does not fit the data services, or their readers.
+func (s *State) checkData(spec *api.Service) error {
+	isData, old := fleet.IsDataService(spec.Run), s.services[spec.Name]
+	exists := old != nil && !old.Deleted
+	switch {
+	case s.IsDryRun(): // It must find the permits that the file would revoke.
+		return nil
+	case (isData || len(spec.Run.Reads) > 0) && s.Version() < dataFrom:
+		return rejection.Conflictf("data services can be used once every controller has been upgraded")
+	case exists && isData != fleet.IsDataService(old.Spec.Run):
+		return rejection.Conflictf("%s cannot change between being a program and being data: delete it first, or choose another name", spec.Name)
+	case exists && isData:
+		for _, reader := range s.Readers(old) {
+			if !slices.Contains(spec.Run.Readers, reader.Name()) {
+				return rejection.Conflictf("%s still reads %s: first roll it out without that entry of run.reads", reader.Name(), spec.Name)
+			}
+		}
+	}
+	for _, name := range fleet.ReadNames(spec.Run) {
+		if err := s.checkRead(spec.Name, name, spec.Run.Reads[name]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *State) checkRead(reader, name string, read *api.Read) error {
+	const applyFirst = "apply the data service before the program that reads it"
+	named, members := s.services[read.Service], s.family(read.Service)
+	switch {
+	case read.By != "" && len(members) == 0:
+		return rejection.NotFoundf("run.reads.%s: no data service %s has been declared with for_each: %s", name, read.Service, applyFirst)
+	case read.By != "":
+	case (named == nil || named.Deleted) && len(members) > 0:
+		return rejection.Invalidf("run.reads.%s: there is one %s for each %s: add `by: %[3]s`", name, read.Service, members[0].Spec.Family.Label)
+	case named == nil || named.Deleted || !fleet.IsDataService(named.Spec.Run):
+		return rejection.NotFoundf("run.reads.%s: there is no data service %s: %s", name, read.Service, applyFirst)
+	default:
+		members = []*Service{named}
+	}
+	for _, data := range members {
+		if read.By != "" && data.Spec.Family.Label != read.By {
+			return rejection.Invalidf("run.reads.%s.by is %s, but there is one %s for each %s", name, read.By, read.Service, data.Spec.Family.Label)
+		} else if !slices.Contains(data.Spec.Run.Readers, reader) {
+			return rejection.Conflictf("run.reads.%s: %s may not read %s: add it to the readers in that service's file", name, reader, data.Name())
+		}
+	}
+	return nil
+}
+
+// family returns the data services that were declared under a name with for_each.
+func (s *State) family(name string) (members []*Service) {
+	all := s.servicesInOrder()
+	first, _ := slices.BinarySearchFunc(all, fleet.MemberName(name, ""), func(svc *Service, prefix string) int { return strings.Compare(svc.Name(), prefix) })
+	for _, svc := range all[first:] {
+		if !strings.HasPrefix(svc.Name(), fleet.MemberName(name, "")) {
+			break
+		} else if !svc.Deleted && svc.Spec.GetFamily().GetName() == name {
+			members = append(members, svc)
+		}
+	}
+	return members
+}
+
+// Readers returns the services that read a data service on some host, or are about to.
+func (s *State) Readers(data *Service) (readers []*Service) {
+	for _, name := range data.Spec.GetRun().GetReaders() {
+		reader := s.services[name]
+		if reader == nil || reader.Deleted || !reader.Members().Intersects(data.Members()) {
+			continue
+		}
+		runs := []*api.Run{reader.Spec.Run, reader.Stable().GetRun(), reader.Running().GetRelease().GetRun()}
+		if slices.ContainsFunc(runs, func(run *api.Run) bool { return len(fleet.ReadsOf(run, data.Spec)) > 0 }) {
+			readers = append(readers, reader)
+		}
+	}
+	return readers
+}
+
+// checkUnread refuses to delete data without which a program could not be started again.
+func (s *State) checkUnread(svc *Service) error {
+	if readers := s.Readers(svc); len(readers) > 0 {
+		return rejection.Conflictf("%s reads %s, and could not start without it: first delete that service, or roll it out without that entry of run.reads",
+			readers[0].Name(), svc.Name())
+	}
+	return nil
+}
+
+// RestartsFor reports whether a data service's rollouts replace a service's programs.
+func (svc *Service) RestartsFor(data *Service) bool {
+	restarts := func(read *api.Read) bool { return !fleet.ChangesInPlace(read) }
+	return slices.ContainsFunc(fleet.ReadsOf(svc.Stable().GetRun(), data.Spec), restarts) ||
+		slices.ContainsFunc(fleet.ReadsOf(svc.Running().GetRelease().GetRun(), data.Spec), restarts)
+}
+
+// BoundedReaders returns the services that a data service's rollouts restart, and whose hosts take turns.
+func (s *State) BoundedReaders(data *Service) []*Service {
+	return slices.DeleteFunc(s.Readers(data), func(reader *Service) bool {
+		return !fleet.BoundsSwitching(reader.TurnPolicy()) || !reader.RestartsFor(data)
+	})
+}
+
+// ReadersBounds has at least one entry if a data service has bounded readers. A shard's replicas are kept only if it has all of them.
+func (s nodeEffects) ReadersBounds(name string) (bounds []fleet.LabelBound) {
+	data := s.services[name]
+	for _, reader := range s.BoundedReaders(data) {
+		bounds = append(bounds, fleet.LabelBound{})
+		for _, bound := range fleet.LabelBounds(reader.TurnPolicy()) {
+			isOneShard := bound.Label != fleet.WholeService && bound.Label == data.Spec.GetFamily().GetLabel()
+			if isOneShard {
+				bound.Keep = bound.KeptOf(int(reader.Members().AndCardinality(data.Members())))
+			}
+			if isOneShard || !bound.Implied && reader.Members().Equals(data.Members()) {
+				bounds = append(bounds, bound)
+			}
+		}
+	}
+	return bounds
+}

@@ -1,0 +1,42 @@
+package track
+
+import (
+	"maps"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// A rollout of data that restarts programs has its hosts take turns, if the programs' own rollouts do. It takes over the replicas that
+// their shards must keep. Package rollout then holds each turn against the programs' bounds.
+
+// policyForRollout returns the policy of a rollout that is accepted now.
+func (tr *Track) policyForRollout() *api.Policy {
+	if !fleet.IsDataService(tr.Spec.Run) {
+		return tr.Spec.Policy
+	}
+	bounds := tr.registry.ReadersBounds(tr.Name())
+	if len(bounds) == 0 {
+		return tr.Spec.Policy
+	}
+	policy := fleet.ShallowCopy(tr.Spec.Policy)
+	if policy.MaxUnavailable == nil {
+		policy.MaxUnavailable = &api.Amount{Percent: 100}
+	}
+	policy.MinHealthy = map[string]uint32{}
+	maps.Copy(policy.MinHealthy, tr.Spec.Policy.MinHealthy)
+	for _, bound := range bounds {
+		if bound.Keep > 0 {
+			policy.MinHealthy[bound.Label] = max(policy.MinHealthy[bound.Label], uint32(bound.Keep))
+		}
+	}
+	return policy
+}
+
+// Bounds returns the policy whose bounds hold between rollouts.
+func (tr *Track) Bounds() *api.Policy {
+	if last := tr.Latest().GetPolicy(); fleet.IsDataService(tr.Spec.GetRun()) && fleet.BoundsSwitching(last) {
+		return last
+	}
+	return tr.Spec.Policy
+}

@@ -1,0 +1,116 @@
+package supervisor
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
+)
+
+// A dataFolder shows one program the data that it reads. It is in the program's folder in memory, and has:
+//
+//	NAME        a symbolic link to BUILD, for each name in run.reads; renaming another over it is the switch
+//	BUILD       the build's files: a folder that is empty outside the program's view, or a link on a host that has no views
+//	BUILD.from  a link to the build's folder, from which each new view is made
+type dataFolder string
+
+const sourceSuffix = ".from"
+
+var hasViews = sync.OnceValue(contain.CanViewReadOnly)
+
+func (f dataFolder) path(name string) string { return filepath.Join(string(f), name) }
+
+// add makes a place for a build, and reports whether the program's view has yet to get its files there.
+func (f dataFolder) add(build, dir string) (needsMount bool, err error) {
+	if _, err := os.Stat(dir); err != nil {
+		return false, err
+	}
+	if _, err := os.Lstat(f.path(build)); err == nil {
+		return false, nil
+	}
+	if !hasViews() {
+		return false, os.Symlink(dir, f.path(build))
+	}
+	return true, errors.Join(os.Mkdir(f.path(build), 0o755), os.Symlink(dir, f.path(build+sourceSuffix)))
+}
+
+// point makes a name lead to a build, in one step.
+func (f dataFolder) point(name, build string) error {
+	next := f.path(name + ".next")
+	_ = os.Remove(next)
+	if err := os.Symlink(build, next); err != nil {
+		return err
+	}
+	return os.Rename(next, f.path(name))
+}
+
+func (f dataFolder) leadsTo(name string) (build string) {
+	build, _ = os.Readlink(f.path(name))
+	return build
+}
+
+// keep removes every other build, from the program's view too.
+func (f dataFolder) keep(names, builds []string) {
+	entries, _ := os.ReadDir(string(f))
+	for _, entry := range slices.Backward(entries) { // A build's source goes before its place.
+		if name := strings.TrimSuffix(entry.Name(), sourceSuffix); !slices.Contains(names, name) && !slices.Contains(builds, name) {
+			_ = os.Remove(f.path(entry.Name()))
+		}
+	}
+}
+
+// sources returns the folder of each build by its place.
+func (f dataFolder) sources() map[string]string {
+	if f == "" {
+		return nil
+	}
+	sources := map[string]string{}
+	entries, _ := os.ReadDir(string(f))
+	for _, entry := range entries {
+		if build, isSource := strings.CutSuffix(entry.Name(), sourceSuffix); isSource {
+			if dir, err := os.Readlink(f.path(entry.Name())); err == nil {
+				sources[f.path(build)] = dir
+			}
+		}
+	}
+	return sources
+}
+
+// show mounts the builds in a view that is being made. A health command may begin just as one of them is removed.
+func (f dataFolder) show() error {
+	for place, dir := range f.sources() {
+		if err := contain.ShowReadOnly(dir, place); err != nil && f.sources()[place] != "" {
+			return err
+		}
+	}
+	return nil
+}
+
+// giveData makes the folder of a program that is about to start, and sets its variables.
+func (s *supervisor) giveData(p *program) error {
+	if len(p.order.GetData()) == 0 {
+		return nil
+	}
+	if err := p.template.makeMemoryDir(s.dir); err != nil {
+		return err
+	}
+	folder := dataFolder(filepath.Join(p.template.SecretsDir, fleet.DataFolder))
+	if err := errors.Join(os.Mkdir(string(folder), 0o755), os.Chmod(string(folder), 0o755)); err != nil {
+		return err
+	}
+	p.template.Data = folder
+	for _, v := range p.order.Data {
+		_, err := folder.add(v.Release.GetBuild(), v.Dir)
+		if err = errors.Join(err, folder.point(v.Name, v.Release.GetBuild())); err != nil {
+			return fmt.Errorf("%s: %w", v.Service, err)
+		}
+		p.template.filledIn[fleet.DataVariable(v.Name)] = folder.path(v.Name)
+	}
+	return nil
+}

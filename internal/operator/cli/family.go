@@ -1,0 +1,290 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/transport/client"
+)
+
+// A family is the data services that one for_each has declared. With --each, a command gives every member an order of its own.
+
+// maxMembersAtOnce bounds the members whose files are being uploaded, or whose orders are under way.
+const maxMembersAtOnce = 16
+
+func eachFlag(c *cobra.Command, each *bool, what string) {
+	c.Flags().BoolVar(each, "each", false, "for a name that was declared with for_each: "+what)
+}
+
+// family returns the members of a family, in the order of their values.
+func (a *app) family(ctx context.Context, name string) (members []*api.Service, err error) {
+	list, err := a.client.ListServices(ctx, &api.ListServicesRequest{})
+	for _, s := range list.GetServices() {
+		if s.Service.GetFamily().GetName() == name {
+			members = append(members, s.Service)
+		}
+	}
+	if err == nil && len(members) == 0 {
+		err = fmt.Errorf("no data service has been declared as %s with for_each: `fleetwave status` lists the services", name)
+	}
+	slices.SortFunc(members, func(a, b *api.Service) int {
+		return cmp.Or(len(a.Name)-len(b.Name), strings.Compare(a.Name, b.Name))
+	})
+	return members, err
+}
+
+// forMembers does something for each member, and prints what that says once it has ended. The exit code is the one that needs most attention.
+func (a *app) forMembers(members []*api.Service, atOnce int, do func(own *app, i int) error) error {
+	var (
+		printing sync.Mutex
+		group    errgroup.Group
+	)
+	codes := map[int]int{}
+	group.SetLimit(atOnce)
+	for i, member := range members {
+		group.Go(func() error {
+			var said bytes.Buffer
+			own := *a
+			own.stdout, own.stderr = &lockedWriter{to: &said}, a.stderr
+			err := do(&own, i)
+			exit, chosen := errors.AsType[*exitError](err)
+			if !chosen {
+				exit = &exitError{ExitFailed, err}
+			}
+			printing.Lock()
+			defer printing.Unlock()
+			for line := range strings.Lines(said.String()) {
+				if !a.json {
+					line = member.Name + ": " + line
+				}
+				fmt.Fprint(a.stdout, line)
+			}
+			if err == nil {
+				exit.code = ExitSucceeded
+			} else if exit.err != nil {
+				fmt.Fprintf(a.stderr, "%s: %s\n", member.Name, printable(client.Message(exit.err)))
+			}
+			codes[exit.code]++
+			return nil
+		})
+	}
+	_ = group.Wait()
+	for _, code := range []int{ExitUnknown, ExitRefused, ExitFailed, ExitRolledBack} {
+		if codes[code] > 0 {
+			what := map[int]string{ExitUnknown: "the outcome is unknown", ExitRefused: "the order was refused", ExitFailed: "the command failed", ExitRolledBack: "the rollout was rolled back"}
+			return &exitError{code, fmt.Errorf("%s for %d of %s", what[code], codes[code], count(len(members), "service"))}
+		}
+	}
+	return nil
+}
+
+type lockedWriter struct {
+	mu sync.Mutex
+	to *bytes.Buffer
+}
+
+func (w *lockedWriter) Write(p []byte) (int, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.to.Write(p)
+}
+
+// shipEach ships to every member what a folder has under its value. The rollouts share the time at which the command began, by which a
+// rollback knows them.
+func (a *app) shipEach(ctx context.Context, request *api.StartRolloutRequest, args []string, program *programFlags, detach bool) error {
+	if len(args) == 0 {
+		return usageError("--each needs PATH: a folder with an entry for each value of the label")
+	}
+	members, err := a.family(ctx, request.Service)
+	if err == nil {
+		err = checkOneEntryEach(args[0], members)
+	}
+	if err != nil {
+		return refusedError(err)
+	}
+	request.Service = members[0].Name
+	if err := a.noteBeginning(ctx, request, nil); err != nil {
+		return err
+	}
+	rollouts := make([]*api.Rollout, len(members))
+	err = a.forMembers(members, maxMembersAtOnce, func(own *app, i int) (err error) {
+		request, flags, value := proto.CloneOf(request), *program, members[i].Family.Value
+		request.Service, request.Key = members[i].Name, partKey(request.Key, "/"+members[i].Name)
+		if flags.base != "" {
+			flags.base = filepath.Join(flags.base, value)
+		}
+		own.started = func(r *api.Rollout) (follow bool) { rollouts[i] = r; return detach }
+		return own.ship(ctx, request, []string{filepath.Join(args[0], value)}, &flags, detach)
+	})
+	if detach {
+		return err
+	}
+	return cmp.Or(err, a.awaitEach(ctx, members, rollouts))
+}
+
+// checkOneEntryEach refuses a folder from which some member would get nothing, or that has something for no member.
+func checkOneEntryEach(dir string, members []*api.Service) error {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return explainMissing(err)
+	}
+	names := map[string]bool{}
+	for _, entry := range entries {
+		names[entry.Name()] = !strings.HasPrefix(entry.Name(), ".")
+	}
+	for _, member := range members {
+		if f := member.Family; !names[f.Value] {
+			return fmt.Errorf("%s has nothing called %s, for %s %[2]s: to ship only some, name each, as in --service %[4]s", dir, f.Value, f.Label, members[0].Name)
+		}
+		delete(names, member.Family.Value)
+	}
+	for _, entry := range entries {
+		if names[entry.Name()] {
+			return fmt.Errorf("%s has %s, which is no value of %s in the for_each of %s", dir, entry.Name(), members[0].Family.Label, members[0].Family.Name)
+		}
+	}
+	return nil
+}
+
+// awaitEach prints how each member's rollout ends. Those that are nil are left out.
+func (a *app) awaitEach(ctx context.Context, members []*api.Service, rollouts []*api.Rollout) error {
+	const mostAwaited = 100
+	return a.forMembers(members, mostAwaited, func(own *app, i int) (err error) {
+		r, view := rollouts[i], own.newProgress()
+		if r == nil {
+			return nil
+		}
+		if r.Ending == nil {
+			if r, err = own.awaitEnding(ctx, r.Id, view); err != nil {
+				return &exitError{ExitUnknown, fmt.Errorf("%s, but rollout %s goes on", client.Message(err), rollouts[i].Id)}
+			}
+		}
+		return own.printEnding(r, view)
+	})
+}
+
+// newestRollouts returns the members of a family, and the newest rollout of each or nil.
+func (a *app) newestRollouts(ctx context.Context, name string) ([]*api.Service, []*api.Rollout, error) {
+	members, err := a.family(ctx, name)
+	if err != nil {
+		return nil, nil, err
+	}
+	rollouts := make([]*api.Rollout, len(members))
+	var group errgroup.Group
+	group.SetLimit(maxMembersAtOnce)
+	for i, member := range members {
+		group.Go(func() error {
+			list, err := a.client.ListRollouts(ctx, &api.ListRolloutsRequest{Service: member.Name, Limit: 1})
+			if len(list.GetRollouts()) > 0 {
+				rollouts[i], err = a.client.GetRollout(ctx, &api.GetRolloutRequest{Rollout: list.Rollouts[0].Id})
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, nil, err
+	} else if !slices.ContainsFunc(rollouts, func(r *api.Rollout) bool { return r != nil }) {
+		return nil, nil, fmt.Errorf("%s has had no rollout yet: start one with `fleetwave ship PATH --service %[1]s --each`", name)
+	}
+	return members, rollouts, nil
+}
+
+func (a *app) watchEach(ctx context.Context, name string) error {
+	members, rollouts, err := a.newestRollouts(ctx, name)
+	if err != nil {
+		return err
+	}
+	return a.awaitEach(ctx, members, rollouts)
+}
+
+// rollBackEach undoes the last thing that was shipped to a family, in the members that have it. The others keep what they have, so a repeat
+// goes no further back.
+func (a *app) rollBackEach(ctx context.Context, request *api.RollbackRequest) error {
+	if request.To+request.Secret+request.Stage != "" {
+		return usageError("--each cannot be used with --to, --secret or --stage: name one service, as in %s-VALUE", request.Service)
+	}
+	members, rollouts, err := a.newestRollouts(ctx, request.Service)
+	if err != nil {
+		return refusedError(err)
+	}
+	last := slices.MaxFunc(rollouts, func(a, b *api.Rollout) int {
+		return cmp.Compare(a.GetAccepted().GetFleetMs(), b.GetAccepted().GetFleetMs())
+	})
+	if request.Rollout != "" {
+		if last, err = a.client.GetRollout(ctx, &api.GetRolloutRequest{Rollout: request.Rollout}); err != nil {
+			return refusedError(err)
+		} else if !slices.ContainsFunc(members, func(s *api.Service) bool { return s.Name == last.Service }) {
+			return refusedError(fmt.Errorf("rollout %s is of %s, which is not one of %s", last.Id, last.Service, request.Service))
+		}
+	}
+	request.Rollout = last.Id
+	a.repeatCommand = wholeCommand(a.running, request)
+	if a.keyGiven && !a.running.Flags().Changed("rollout") {
+		return refusedError(fmt.Errorf("with --key an order must name its target, so that a repeat cannot hit a newer one. "+
+			"To undo what was shipped last, run:\n  %s --key %s", a.repeatCommand, shellWord(a.key)))
+	}
+	a.notef("The target is what was shipped together with rollout %s.", last.Id)
+	return a.forMembers(members, maxMembersAtOnce, func(own *app, i int) error {
+		if why := whyNotUndone(rollouts[i], last); why != "" {
+			return own.showf(map[string]string{"service": members[i].Name, "left_alone": why}, "Left alone: %s.", why)
+		}
+		order := proto.CloneOf(request)
+		order.Key, order.Service, order.Rollout = partKey(request.Key, "/"+members[i].Name), members[i].Name, rollouts[i].Id
+		r, err := own.client.Rollback(ctx, order)
+		if err != nil {
+			return orderError(err, request.Key)
+		}
+		return own.show(r, func() { own.printUndone(r, own.fetchOutcome(ctx, r.Service)) })
+	})
+}
+
+// whyNotUndone says why a member's newest rollout is not to be undone together with the target, or is empty.
+func whyNotUndone(r, target *api.Rollout) string {
+	together := r.GetBegunFleetMs() == target.BegunFleetMs && r.GetRelease().GetCommit() == target.Release.GetCommit() && r.GetSettingsOnly() == target.SettingsOnly
+	switch {
+	case r == nil:
+		return "it has had no rollout"
+	case !together:
+		return "its newest rollout, " + r.Id + ", was not shipped together with the target"
+	case r.Withdrawal != nil || r.Ending.GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK:
+		return "rollout " + r.Id + " has been rolled back already"
+	case changesNothing(r):
+		return "rollout " + r.Id + " changed nothing"
+	}
+	return ""
+}
+
+// addData adds to a service's status whom it is data for, or which data it reads.
+func addData(t *table, s *api.ServiceStatus) {
+	if len(s.Readers) > 0 {
+		t.add("Data for", strings.Join(s.Readers, ", "))
+	}
+	title := "Reads"
+	for _, read := range s.Reads {
+		t.add(title, read)
+		title = ""
+	}
+}
+
+// programOf returns the service whose log shows what has become of another: itself or, for a data service, its first reader.
+func (a *app) programOf(ctx context.Context, service string) string {
+	readers := a.fetchService(ctx, service).GetService().GetRun().GetReaders()
+	if len(readers) == 0 {
+		return service
+	}
+	a.notef("%s is data for %s. This is the output of %s.", service, strings.Join(readers, ", "), readers[0])
+	return readers[0]
+}
