@@ -110,7 +110,11 @@ func (r *replicas) look(svc *state.Service) {
 	r.witnesses.review(r.Now()-proofLife(fleet.Count(now.members)), now.steady)
 	r.reliable = roaring.AndNot(now.steady, r.witnesses.unproven)
 	r.unconfirmed.AndNot(now.steady)
-	switching.And(roaring.AndNot(now.members, roaring.Or(now.steady, now.ended)))
+	over := roaring.Or(now.steady, now.ended)
+	if r.goal != nil && r.HadTimeForReports() && fleet.KeepsReplicas(svc.TurnPolicy()) { // One that has failed before still gets the time for a start.
+		over.AndNot(roaring.AndNot(now.failing, r.switching.joinedBy(now.failing, r.Now()-switchTime(svc.Spec.Run, 1))))
+	}
+	switching.And(roaring.AndNot(now.members, over))
 	r.switching.update(r.Now(), switching)
 	r.switching.update(r.Now(), roaring.AndNot(switching, r.lapsedTurns(svc)))
 
@@ -137,11 +141,15 @@ func (r *replicas) noteRejoining(svc *state.Service, now standing) *roaring.Bitm
 	return r.rejoining.hosts
 }
 
+// switchTime is the longest that a host may take to stop its program, and to start one so many times.
+func switchTime(run *api.Run, starts int64) time.Duration {
+	return fleet.Millis(run.GetAdvertise().GetLeadMs() + run.GetDrainMs() + starts*run.GetHealth().GetStartTimeoutMs())
+}
+
 // lapsedTurns returns the switching hosts that have taken so long that they count as dead, and no longer hold up their shards.
 func (r *replicas) lapsedTurns(svc *state.Service) *roaring.Bitmap {
 	const starts = 5 // The build's tries, its fallback and a second look.
-	run := svc.Spec.Run
-	longest := stallPatience + fleet.Millis(run.GetAdvertise().GetLeadMs()+run.GetDrainMs()+starts*run.GetHealth().GetStartTimeoutMs())
+	longest := stallPatience + switchTime(svc.Spec.Run, starts)
 	lapsed := r.presence.silent.joinedBy(r.switching.hosts, r.Now()-silentTurn)
 	if r.Now() >= r.switching.started+longest {
 		saving := r.Reports.Hosts(svc.Name(), api.Fact_KIND_AWAITS_EXIT, "")

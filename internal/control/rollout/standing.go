@@ -24,6 +24,8 @@ type standing struct {
 	ended *roaring.Bitmap
 	// stopped are those of them that are to run nothing, and say that they do not.
 	stopped *roaring.Bitmap
+	// failing are those of them that only keep failing, and may yet come up.
+	failing *roaring.Bitmap
 	// unstarted are in stages that have had no release yet.
 	unstarted *roaring.Bitmap
 }
@@ -34,7 +36,7 @@ func (r *replicas) standingUnder(svc *state.Service, goal *api.Goal) standing {
 		onGoal: roaring.New(), unstarted: roaring.New(), stopped: roaring.New(), behind: roaring.New(),
 		readyOn: r.readyByRelease(svc),
 		holding: roaring.New(), ended: r.Reports.Hosts(svc.Name(), api.Fact_KIND_BLOCKED, "").Clone(),
-		steady: roaring.New(), onGood: roaring.New(),
+		steady: roaring.New(), onGood: roaring.New(), failing: roaring.New(),
 	}
 	for _, share := range fleet.Partition(goal) {
 		followers := share.Followers(s.members)
@@ -62,7 +64,8 @@ func (r *replicas) standingUnder(svc *state.Service, goal *api.Goal) standing {
 			s.steady.Or(roaring.And(gaveUp, r.healthyOn(svc, share.Fallback.GetId())))
 			s.ended.Or(roaring.And(gaveUp, roaring.Or(saying(api.Fact_KIND_FALLBACK_FAILS, rollout), saying(api.Fact_KIND_CANNOT_TELL, rollout))))
 		} else { // A host tries a good release again by itself, so its fallback cannot be relied on.
-			s.ended.Or(roaring.Or(gaveUp, roaring.AndNot(saying(api.Fact_KIND_KEEPS_FAILING, rollout), s.healthy)))
+			s.ended.Or(gaveUp)
+			s.failing.Or(roaring.AndNot(saying(api.Fact_KIND_KEEPS_FAILING, rollout), s.healthy))
 			s.behind.Or(roaring.Or(gaveUp, roaring.AndNot(followers, s.holding)))
 		}
 	}
@@ -73,6 +76,8 @@ func (r *replicas) standingUnder(svc *state.Service, goal *api.Goal) standing {
 	}
 	s.steady.And(roaring.AndNot(s.members, r.Reports.Hosts(svc.Name(), api.Fact_KIND_STOPPING, "")))
 	s.ended.Or(s.stopped)
+	s.failing.AndNot(s.ended)
+	s.ended.Or(s.failing)
 	s.ended.AndNot(s.steady)
 	return s
 }

@@ -20,6 +20,8 @@ type replicaWatch struct {
 	// which that was for a successor, and nothing has failed or been called off since.
 	stoppedAt map[*host]time.Duration
 	switching map[*host]bool
+	// goesBack has the hosts on which it was for a rollback.
+	goesBack map[*host]bool
 	// lastCalls has, by release, when its rollback stops waiting for turns.
 	lastCalls map[string]lastCall
 }
@@ -31,7 +33,7 @@ type lastCall struct {
 }
 
 func newReplicaWatch() replicaWatch {
-	return replicaWatch{stoppedAt: map[*host]time.Duration{}, switching: map[*host]bool{}, lastCalls: map[string]lastCall{}}
+	return replicaWatch{stoppedAt: map[*host]time.Duration{}, switching: map[*host]bool{}, goesBack: map[*host]bool{}, lastCalls: map[string]lastCall{}}
 }
 
 // followTurns follows each command that has been carried out.
@@ -39,6 +41,9 @@ func (c *checker) followTurns(cmd *api.Command) {
 	w := c.w
 	if !w.has[Shards] {
 		return
+	}
+	if svc := w.service(); cmd.GetChangeTurns() != nil || cmd.GetLetSwitch() != nil {
+		w.note("turns: let %v switch; %v are deferred, and %v drained", fleet.Hosts(cmd.GetLetSwitch()), svc.Deferred(), svc.Drained())
 	}
 	if change := cmd.GetChangeTurns(); change.GetDrain() != nil {
 		w.counts[Drains]++
@@ -74,6 +79,7 @@ func (c *checker) checkReplica(h *host, e world.ProgramEvent, known *api.Goal) {
 	}
 	w.counts[ReplicasStopped]++
 	c.replicas.stoppedAt[h], c.replicas.switching[h] = w.now(), e.Order.MakeWay != nil && !fleet.IsCanaryGroup(fleet.Assign(known, h.Node).Group)
+	_, c.replicas.goesBack[h] = c.replicas.lastCalls[p.Release.Id]
 	if !c.mayIgnoreBounds(h, known) {
 		c.checkBounds(h, p.Release)
 	}
@@ -95,7 +101,7 @@ func (c *checker) mayIgnoreBounds(h *host, known *api.Goal) bool {
 // checkBounds requires that the shard keeps enough replicas that are healthy, or whose death cannot be known yet, and that no more of
 // them are switching than may. A rollback that is short of time keeps only one, and none from its last call on.
 func (c *checker) checkBounds(h *host, leaves *api.Release) {
-	w, up, switching := c.w, 0, 1
+	w, up, switching, inRollback := c.w, 0, 1, c.replicas.goesBack[h]
 	for _, other := range w.otherReplicas(h) {
 		stoppedAt, periods := c.replicas.stoppedAt[other], c.periods[other]
 		if len(periods) == 0 {
@@ -104,6 +110,7 @@ func (c *checker) checkBounds(h *host, leaves *api.Release) {
 		if ended := periods[len(periods)-1].to; ended == 0 || ended != stoppedAt && w.now() < ended+unseenLoss {
 			up++
 		}
+		inRollback = inRollback || c.replicas.goesBack[other] && c.replicas.switching[other]
 		if c.replicas.switching[other] && w.now() < stoppedAt+servingWithin && !slices.ContainsFunc(c.cutAt[other.Name], func(at time.Duration) bool { return at >= stoppedAt }) {
 			switching++
 		}
@@ -111,7 +118,7 @@ func (c *checker) checkBounds(h *host, leaves *api.Release) {
 	kept, most := w.keptReplicas(), int(w.spec.Policy.MaxUnavailablePer[shardLabel].Hosts)
 	if call, recalled := c.replicas.lastCalls[leaves.Id]; recalled && (w.Log.Truth.Now().FleetMs >= call.fleetMs || w.now() >= call.at) {
 		return
-	} else if recalled {
+	} else if inRollback {
 		kept, most = 1, replicasPerShard
 	}
 	if up < kept {
