@@ -136,6 +136,7 @@ func (d *deferrals) heldBehind(svc *state.Service) *roaring.Bitmap {
 	waiting := roaring.Or(fleet.Hosts(svc.Turns.GetWaiting()), svc.ToDrain())
 	waiting.AndNot(svc.Drained())
 	waiting.Or(roaring.AndNot(roaring.And(svc.Deferred(), d.holding), roaring.Or(behind, d.onGoal)))
+	waiting.Or(roaring.AndNot(roaring.And(svc.Deferred(), svc.Members()), d.members)) // It stands in for canaries.
 	waiting.And(d.healthy)
 	held, waitingSet := roaring.New(), &countedSet{hosts: waiting}
 	for _, bound := range fleet.LabelBounds(svc.TurnPolicy()) {

@@ -61,8 +61,7 @@ func (tr Editor) cover(releases []*api.Release) {
 // ReleasesDeferralsCover returns the ids of the releases that a deferred host may keep.
 func (tr *Track) ReleasesDeferralsCover() (ids []string) {
 	for _, r := range slices.Concat(tr.Good(), tr.PinnedReleases(), tr.DeferredReleases) {
-		recalls := func(recall *api.Recall) bool { return recall.Release == r.Id && !recall.Superseded }
-		if !slices.Contains(ids, r.Id) && !tr.isTakenAway(r) && !slices.ContainsFunc(tr.Recalls, recalls) {
+		if !slices.Contains(ids, r.Id) && !tr.isTakenAway(r) {
 			ids = append(ids, r.Id)
 		}
 	}
@@ -70,8 +69,11 @@ func (tr *Track) ReleasesDeferralsCover() (ids []string) {
 }
 
 func (tr *Track) isTakenAway(r *api.Release) bool {
+	// A release keeps the name of its rollout when it gets other secrets, so the undoing of a secret's rollout says nothing about it.
 	rollout := tr.Rollout(r.Rollout)
-	return rollout != nil && isUndone(rollout) || tr.Barred(r.Build) != nil || slices.Contains(tr.Withdrawn, r.Build)
+	undone := rollout != nil && isUndone(rollout) && (rollout.Release.Id == r.Id || !fleet.IsRotation(rollout))
+	recalls := func(recall *api.Recall) bool { return recall.Release == r.Id && !recall.Superseded }
+	return undone || slices.ContainsFunc(tr.Recalls, recalls) || tr.Barred(r.Build) != nil || slices.Contains(tr.Withdrawn, r.Build)
 }
 
 func (tr *Track) deferral() *api.Deferral {
@@ -83,13 +85,39 @@ func (tr *Track) deferral() *api.Deferral {
 
 // tidyDeferral comes before good releases are forgotten, since a deferred host may run one for longer than that.
 func (tr Editor) tidyDeferral() {
+	if tr.DeferredHosts == nil && !fleet.KeepsReplicas(tr.Spec.Policy) {
+		tr.DeferredReleases = nil
+		return
+	}
 	tr.deferBorrowed()
+	// The last goal's releases are not all on record, since a fallback is given the present secrets.
+	mayRun := append(slices.Clone(tr.Good()), tr.Goal.GetStable(), tr.Goal.GetFallback())
+	for _, a := range tr.Goal.GetAssignments() {
+		mayRun = append(mayRun, a.Good.GetStable(), a.Good.GetFallback())
+	}
+	mayRun = slices.DeleteFunc(mayRun, func(r *api.Release) bool { return r == nil })
+	tr.leaveInTurns(slices.Concat(mayRun, tr.DeferredReleases))
 	if tr.DeferredHosts == nil {
 		tr.DeferredReleases = nil
 		return
 	}
 	tr.DeferredReleases = slices.DeleteFunc(tr.DeferredReleases, tr.isTakenAway)
-	tr.cover(slices.DeleteFunc(slices.Clone(tr.Good()), tr.isTakenAway))
+	tr.cover(slices.DeleteFunc(mayRun, tr.isTakenAway))
+}
+
+// leaveInTurns has the turns of a rollback that has just begun cover the older releases which it takes away too. Hosts that have fallen
+// back on one of those would otherwise all stop at once.
+func (tr Editor) leaveInTurns(releases []*api.Release) {
+	t := tr.Turns
+	if !TakingTurnsBack(t) || t.BeganFleetMs != tr.registry.Now().FleetMs {
+		return
+	}
+	for _, r := range releases {
+		isStable := func(stable *api.Release) bool { return stable.GetId() == r.Id }
+		if tr.isTakenAway(r) && !slices.Contains(t.Leaving, r.Id) && !slices.ContainsFunc(append(tr.StableReleases(), tr.PinnedReleases()...), isStable) {
+			t.Leaving = append(t.Leaving, r.Id)
+		}
+	}
 }
 
 // deferMissing keeps the hosts that a success has done without from all switching at once, now or when they return.

@@ -14,7 +14,9 @@ func (m *Machine) isDeferred(p *api.Program) bool {
 	if deferral == nil || !p.GetHealthy() || runs(p, m.want) || !fleet.Deferred(m.goal, m.Host) {
 		return false
 	}
-	return m.isCopyOfGood(p.Release) || slices.Contains(deferral.Releases, p.Release.GetId())
+	// The leader goes by the same list. If the host kept more than that, the two would wait for each other.
+	stable, fallback := fleet.Good(m.goal, m.assigned)
+	return slices.Contains(append([]string{stable.GetId(), fallback.GetId()}, deferral.Releases...), p.Release.GetId())
 }
 
 // mustKeepItsShardUp reports whether a program that has had a fault, and has recovered, still waits for its turn. The leader counts on

@@ -50,7 +50,13 @@ func (c *checker) followTurns(cmd *api.Command) {
 	} else if change.GetDefer() != nil {
 		w.counts[TurnsTakenBack]++
 	}
-	for _, recall := range w.service().Recalls {
+	recalls, turns := slices.Clone(w.service().Recalls), w.service().Turns
+	for _, release := range turns.GetLeaving() {
+		if !slices.ContainsFunc(recalls, func(recall *api.Recall) bool { return recall.Release == release }) {
+			recalls = append(recalls, &api.Recall{Release: release, LastCallFleetMs: turns.EndsFleetMs})
+		}
+	}
+	for _, recall := range recalls {
 		if known := c.replicas.lastCalls[recall.Release]; known.fleetMs < recall.LastCallFleetMs {
 			left := fleet.Millis(recall.LastCallFleetMs - w.Log.Truth.Now().FleetMs)
 			c.replicas.lastCalls[recall.Release] = lastCall{recall.LastCallFleetMs, w.now() + left*98/100}
@@ -74,7 +80,7 @@ func (c *checker) checkReplica(h *host, e world.ProgramEvent, known *api.Goal) {
 	if lead > 0 && (p.StopAnnouncedNs == 0 || w.now() < p.StopAnnouncedAt+lead*98/100) {
 		w.violate("P3", "%s stopped its program before its readiness path had failed for %v", h.Name, lead)
 	}
-	if h.isCanary() {
+	if h.isCanary() || p.FaultNs != 0 { // A host needs no turn to give up on a program that has failed.
 		return
 	}
 	w.counts[ReplicasStopped]++
