@@ -20,6 +20,8 @@ type replicaWatch struct {
 	// which that was for a successor, and nothing has failed or been called off since.
 	stoppedAt map[*host]time.Duration
 	switching map[*host]bool
+	// troubledAt has the times at which a program failed on each host.
+	troubledAt map[*host][]time.Duration
 	// goesBack has the hosts on which it was for a rollback.
 	goesBack map[*host]bool
 	// lastCalls has, by release, when its rollback stops waiting for turns.
@@ -33,7 +35,10 @@ type lastCall struct {
 }
 
 func newReplicaWatch() replicaWatch {
-	return replicaWatch{stoppedAt: map[*host]time.Duration{}, switching: map[*host]bool{}, goesBack: map[*host]bool{}, lastCalls: map[string]lastCall{}}
+	return replicaWatch{
+		stoppedAt: map[*host]time.Duration{}, switching: map[*host]bool{}, goesBack: map[*host]bool{}, troubledAt: map[*host][]time.Duration{},
+		lastCalls: map[string]lastCall{},
+	}
 }
 
 // followTurns follows each command that has been carried out.
@@ -73,6 +78,9 @@ func (c *checker) checkReplica(h *host, e world.ProgramEvent, known *api.Goal) {
 	if calledOff := e.Change == world.IsStopped && p.Phase != api.Program_PHASE_SERVING; calledOff || e.Fails() || e.Change == world.TakesTraffic {
 		c.replicas.switching[h] = false
 	}
+	if e.Fails() {
+		c.replicas.troubledAt[h] = append(c.replicas.troubledAt[h], w.now())
+	}
 	if e.Change != world.IsStopped || p.Phase != api.Program_PHASE_SERVING || !p.Healthy || c.hasJustRecovered(h, p) {
 		return
 	}
@@ -84,16 +92,24 @@ func (c *checker) checkReplica(h *host, e world.ProgramEvent, known *api.Goal) {
 		return
 	}
 	w.counts[ReplicasStopped]++
-	c.replicas.stoppedAt[h], c.replicas.switching[h] = w.now(), e.Order.MakeWay != nil && !fleet.IsCanaryGroup(fleet.Assign(known, h.Node).Group)
+	c.replicas.stoppedAt[h], c.replicas.switching[h] = w.now(), e.Order.MakeWay != nil && !c.isOutsideMaxUnavailable(h, p, known)
 	_, c.replicas.goesBack[h] = c.replicas.lastCalls[p.Release.Id]
 	if !c.mayIgnoreBounds(h, known) {
-		c.checkBounds(h, p.Release)
+		c.checkBounds(h, p.Release, c.isOutsideMaxUnavailable(h, p, known))
 	}
 }
 
 func (c *checker) hasJustRecovered(h *host, p *world.Program) bool {
 	periods := c.periods[h]
 	return p.FaultNs != 0 && len(periods) > 0 && c.w.now() < periods[len(periods)-1].from+fleet.ExtendedPermitDrain
+}
+
+// isOutsideMaxUnavailable reports whether only min_healthy bounds a stop. That is so for a host that stands in for canaries, and for one
+// that has fallen back on a release by itself and now leaves it.
+func (c *checker) isOutsideMaxUnavailable(h *host, p *world.Program, known *api.Goal) bool {
+	ledToIt := func(at time.Duration) bool { return at <= p.StartedAt && p.StartedAt < at+servingWithin }
+	fellBack := slices.ContainsFunc(c.replicas.troubledAt[h], ledToIt) || slices.ContainsFunc(c.cutAt[h.Name], ledToIt)
+	return fellBack || fleet.IsCanaryGroup(fleet.Assign(known, h.Node).Group)
 }
 
 // mayIgnoreBounds reports whether the shard has yet to come up, or a thief may have lied about it. A relay's key is enough to defeat the bounds.
@@ -106,7 +122,7 @@ func (c *checker) mayIgnoreBounds(h *host, known *api.Goal) bool {
 
 // checkBounds requires that the shard keeps enough replicas that are healthy, or whose death cannot be known yet, and that no more of
 // them are switching than may. A rollback that is short of time keeps only one, and none from its last call on.
-func (c *checker) checkBounds(h *host, leaves *api.Release) {
+func (c *checker) checkBounds(h *host, leaves *api.Release, onlyMinHealthy bool) {
 	w, up, switching, inRollback := c.w, 0, 1, c.replicas.goesBack[h]
 	for _, other := range w.otherReplicas(h) {
 		stoppedAt, periods := c.replicas.stoppedAt[other], c.periods[other]
@@ -129,7 +145,7 @@ func (c *checker) checkBounds(h *host, leaves *api.Release) {
 	}
 	if up < kept {
 		w.violate("P3", "%s stopped its program, and left %s with %d healthy replicas of the %d that it must keep", h.Name, fleet.ShardOf(h.Node, shardLabel), up, kept)
-	} else if switching > most {
+	} else if switching > most && !onlyMinHealthy {
 		w.violate("P3", "%s stopped its program, so that %d replicas of %s were switching, and only %d may", h.Name, switching, fleet.ShardOf(h.Node, shardLabel), most)
 	}
 }
