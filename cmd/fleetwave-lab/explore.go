@@ -29,7 +29,7 @@ func exploreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			ofDays := []explore.Feature{explore.Pins, explore.Shards, explore.Tryouts, explore.Teams, explore.Hotfixes}
+			ofDays := []explore.Feature{explore.Pins, explore.Shards, explore.Tryouts, explore.Teams, explore.Restarts, explore.Hotfixes}
 			if days && slices.ContainsFunc(with, func(name string) bool {
 				return !slices.Contains(ofDays, explore.Feature(name))
 			}) {

@@ -26,6 +26,11 @@ func (d Day) WithTeams() Day {
 	return d.with(0x7ea5, Set, Set, Set, Set, FreezeFleet, ThawFleet, ThawFleet)
 }
 
+// WithRestarts returns the day with orders to restart programs between its steps.
+func (d Day) WithRestarts() Day {
+	return d.with(0x2e57, Restart, Restart, RestartOne, RestartOne, CancelRestart)
+}
+
 func (d Day) with(stream uint64, acts ...Act) Day {
 	random := rand.New(rand.NewPCG(d.Seed, stream))
 	var steps []Step

@@ -249,6 +249,10 @@ func (t *Team) request(step Step, sight Sight) told.Request {
 		return &api.TryRequest{Service: service, Ref: Choose([]string{"pr-1", "pr-2"}, step.Choice), DurationMs: 20_000}
 	case EndTryouts:
 		return &api.TryRequest{Service: service, End: true}
+	case Restart, CancelRestart:
+		return &api.RestartRequest{Service: service, Cancel: step.Act == CancelRestart}
+	case RestartOne:
+		return &api.RestartRequest{Service: service, Hosts: hostCalled(Choose(sight.Hosts, step.Choice))}
 	case Pin:
 		host := Choose(sight.Hosts, step.Choice)
 		return about(host, &api.PinRequest{Service: service, Hosts: hostCalled(host), Reason: reason})

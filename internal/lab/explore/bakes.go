@@ -39,7 +39,7 @@ func (c *checker) hasBaked(h *host, r *api.Rollout) bool {
 		bake = fleet.Millis(c.w.service().Tryout(r.Id).Tryout.DurationMs)
 	}
 	for _, s := range c.periods[h] {
-		if s.to = cmp.Or(s.to, c.w.now()); s.release != r.Release.Id {
+		if s.to = cmp.Or(s.to, c.w.now()); s.release != r.Release.Id && s.restartOf != r.Release.Id {
 			continue
 		}
 		sinceBake := func(at time.Duration) bool { return bakedUntil <= at && at <= s.from }

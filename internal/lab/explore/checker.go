@@ -58,6 +58,8 @@ type checker struct {
 	// incidents has the kinds of incident that were going on at the last entry of the log.
 	incidents map[api.Incident_Kind]bool
 	replicas  replicaWatch
+	// restarts has the order of each, by its id.
+	restarts map[string]*api.RestartRequest
 }
 
 // A success is the commit of a rollout's success.
@@ -88,12 +90,13 @@ type watched struct {
 	// takenBackAt is when its rollback or withdrawal was committed, or zero.
 	takenBackAt time.Duration
 	isTryout    bool
+	restart     *api.RestartRequest
 }
 
 // A period is a time in which a host served one release, healthy and without a break. An open one has no end.
 type period struct {
-	release, build string
-	from, to       time.Duration
+	release, restartOf, build string
+	from, to                  time.Duration
 }
 
 // knowledge is what an agent knew when it gave an order.
@@ -108,6 +111,7 @@ func newChecker(w *run) *checker {
 		periods: map[*host][]period{}, offGoal: map[*host]time.Duration{}, orders: map[*api.SupervisorOrder]knowledge{},
 		attempts: map[*world.Program]*attempt{}, changes: map[string]change{}, borrowed: map[uint32]bool{},
 		incidents: map[api.Incident_Kind]bool{}, readyAt: map[string][]time.Duration{}, cutAt: map[string][]time.Duration{},
+		restarts: map[string]*api.RestartRequest{},
 	}
 }
 
@@ -156,7 +160,7 @@ func (c *checker) Committed(cmd *api.Command, result state.Result) {
 	c.noteChange(cmd)
 	c.checkPins(cmd)
 	c.followTurns(cmd)
-	if c.checkTryouts(cmd); cmd.Tryout != "" {
+	if c.checkTryouts(cmd); cmd.Tryout != "" || c.checkRestarts(cmd) {
 		return
 	}
 	c.checkHotfixes(cmd)
@@ -264,7 +268,7 @@ func (c *checker) Shown(t *world.Term, svc *state.Service) {
 			seen.seenRunning = true
 		default:
 			c.noteEnding(seen, ending)
-			if !seen.undone && !seen.isTryout && (ending.Outcome == api.Outcome_OUTCOME_ROLLED_BACK || r.Withdrawal != nil) {
+			if !seen.undone && !seen.isTryout && !fleet.IsRestart(r) && (ending.Outcome == api.Outcome_OUTCOME_ROLLED_BACK || r.Withdrawal != nil) {
 				seen.undone = true
 				c.noteUndone(r, svc.Spec.Run)
 			}
@@ -331,6 +335,7 @@ func (c *checker) ProgramChanging(e world.ProgramEvent) {
 	case e.Change == world.Starts:
 		c.checkAlone(e.Supervisor, e.Program)
 		c.checkIntact(h, p.Release)
+		c.checkStartOfRestart(h, e)
 		c.checkActivation(h, p.Release, known.goal, known.cutOff)
 	case e.Change == world.Recovers && p.Phase == api.Program_PHASE_SERVING:
 		c.nowServing(h, p.Release)
@@ -363,7 +368,7 @@ func allowed(goal *api.Goal, h *host) []*api.Release {
 }
 
 func (c *checker) assigns(h *host, release *api.Release) bool {
-	return slices.ContainsFunc(allowed(c.w.service().Goal, h), func(r *api.Release) bool { return r.GetId() == release.Id })
+	return slices.ContainsFunc(allowed(c.w.service().Goal, h), func(r *api.Release) bool { return r.GetId() == release.Id || r.GetId() == idOf(release) })
 }
 
 // hasOnlyOlder reports whether the goal names the release as an older good one, and the host has nothing healthy and has just lacked
@@ -413,7 +418,7 @@ func (c *checker) nowServing(h *host, release *api.Release) {
 		periods[len(periods)-1].to = c.w.now()
 	}
 	if release != nil {
-		c.periods[h] = append(c.periods[h], period{release: release.Id, build: release.Build, from: c.w.now()})
+		c.periods[h] = append(c.periods[h], period{release: release.Id, restartOf: release.RestartOf, build: release.Build, from: c.w.now()})
 	}
 }
 
@@ -481,7 +486,7 @@ func (c *checker) unconverged() string {
 			if why := c.unconvergedPin(h); why != "" {
 				return why
 			}
-		} else if h.serving().GetRelease().GetId() != svc.Stable().GetId() {
+		} else if idOf(h.serving().GetRelease()) != svc.Stable().GetId() {
 			return fmt.Sprintf("%s is not on its goal", h.Name)
 		}
 	}

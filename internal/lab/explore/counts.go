@@ -40,6 +40,7 @@ const (
 	HotfixesReplaced  = "trains that replaced a hotfix"
 	TryoutsPassed     = "tryouts that passed"
 	TryoutsFailed     = "tryouts that failed"
+	RestartsDone      = "restarts that succeeded"
 	BarsLifted        = "bars lifted"
 	Merges            = "merge commits"
 	RevertsByHand     = "reverts by hand"

@@ -81,7 +81,7 @@ func (d *dayRun) view() told.View {
 		return view
 	}
 	svc := d.service()
-	view.Rollouts = svc.Rollouts
+	view.Rollouts, view.Restart = svc.Rollouts, svc.Restart
 	view.Service = &api.GetServiceResponse{
 		Service: svc.Spec, ActiveRollout: svc.Running().GetId(), FrozenBecause: svc.FrozenBecause, AwaitsKeep: svc.Loss != nil,
 		Head: svc.Head, AcceptedTip: svc.AcceptedTip, Hotfixes: svc.Hotfixes,

@@ -151,6 +151,8 @@ func (d *dayRun) command(o told.Order) *api.Command {
 		cmd.Kind = &api.Command_Try{Try: r}
 	case *api.ChangeNodeRequest:
 		cmd.Service, cmd.Kind = "", &api.Command_ChangeNode{ChangeNode: r}
+	case *api.RestartRequest:
+		cmd.Kind = &api.Command_Restart{Restart: r}
 	case *api.PinRequest:
 		cmd.Kind = &api.Command_Pin{Pin: r}
 	case *api.UnpinRequest:

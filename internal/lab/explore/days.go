@@ -70,6 +70,9 @@ func DrawDay(seed uint64, mix Mix) day.Day {
 	if mix[Teams] {
 		plan = plan.WithTeams()
 	}
+	if mix[Restarts] {
+		plan = plan.WithRestarts()
+	}
 	if mix[Hotfixes] {
 		plan = plan.WithHotfixes()
 	}

@@ -42,6 +42,8 @@ const (
 	Tryouts Feature = "tryouts"
 	// Teams has operators set variables, and freeze the whole fleet. Only a day has it, and only if it is asked for.
 	Teams Feature = "teams"
+	// Restarts has operators restart the programs of all hosts, or of some. A run has it only if it is asked for.
+	Restarts Feature = "restarts"
 	// Hotfixes has operators ship refs ahead of the branch. A run has it only if it is asked for.
 	Hotfixes Feature = "hotfixes"
 	// Shards has stop-first programs in shards of three, with drains and sometimes run.advertise. A run has it only if it is asked for, and
@@ -50,7 +52,7 @@ const (
 )
 
 // Features lists them all. A seed draws each by itself, so any range of seeds mixes them in every way.
-var Features = []Feature{Canaries, Reverts, Stages, StopFirst, Turns, Outages, Settings, UntidyGit, GoingBack, SlowServers, LostHosts, SlowBuilds, Order, Data, Pins, Shards, Tryouts, Teams, Hotfixes}
+var Features = []Feature{Canaries, Reverts, Stages, StopFirst, Turns, Outages, Settings, UntidyGit, GoingBack, SlowServers, LostHosts, SlowBuilds, Order, Data, Pins, Shards, Tryouts, Teams, Restarts, Hotfixes}
 
 // A Mix overrides a seed's draw of some features. The zero Mix overrides none.
 type Mix map[Feature]bool
@@ -84,7 +86,7 @@ func (w *run) drawFeatures(seed uint64, mix Mix) {
 		switch f {
 		case GoingBack:
 			w.has[f] = seed%2 == 1
-		case Data, SlowServers, LostHosts, Order, SlowBuilds, Pins, Shards, Tryouts, Teams, Hotfixes:
+		case Data, SlowServers, LostHosts, Order, SlowBuilds, Pins, Shards, Tryouts, Teams, Restarts, Hotfixes:
 		default:
 			w.has[f] = w.chance(0.5)
 		}

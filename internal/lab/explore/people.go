@@ -203,6 +203,9 @@ func (p *people) keepActing() {
 	if p.has[Tryouts] {
 		add(8, p.orderTryout)
 	}
+	if p.has[Restarts] {
+		add(8, p.restart)
+	}
 	if p.has[Pins] {
 		add(5, p.pin)
 		add(2, p.unpin)

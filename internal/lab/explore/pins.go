@@ -106,7 +106,7 @@ func (c *checker) unconvergedPin(h *host) string {
 		return fmt.Sprintf("%s has not been pinned", h.Name)
 	case secretsOf(h.pinnedTo) != secretsOf(c.w.service().Stable()):
 		return fmt.Sprintf("the pin of %s lacks the newest secret", h.Name)
-	case h.serving().GetRelease().GetId() != h.pinnedTo.Id:
+	case idOf(h.serving().GetRelease()) != h.pinnedTo.Id:
 		return fmt.Sprintf("%s is not on the release of its pin", h.Name)
 	}
 	return ""

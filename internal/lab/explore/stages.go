@@ -125,7 +125,7 @@ func (c *checker) checkWithdrawnEverywhere(bad *api.Rollout) {
 	}
 	for _, release := range fleet.Releases(svc.Goal) {
 		ranBefore := slices.ContainsFunc(svc.Rollouts, func(r *api.Rollout) bool {
-			return r.Release.Build == release.Build && r.Release.Sequence < bad.Release.Sequence
+			return !fleet.IsRestart(r) && r.Release.Build == release.Build && r.Release.Sequence < bad.Release.Sequence
 		})
 		if codeOf(release) == codeOf(bad.Release) || release.Sequence > bad.Release.Sequence && !ranBefore {
 			c.w.violate("P5", "the goal keeps build %s, although build %s was rejected in stage %s",

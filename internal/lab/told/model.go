@@ -53,6 +53,8 @@ type View struct {
 	Pinned map[string]*api.Release
 	// Drained has the names of the hosts on which the goal has stopped the service.
 	Drained map[string]bool
+	// Restart is the one that waits or runs, or nil.
+	Restart *api.Restart
 }
 
 // GoodFor returns the stable release of a host's stage, and its fallback. listsHost reports whether an assignment names that host.
@@ -108,6 +110,7 @@ type Model struct {
 	pins      pins
 	tryouts   tryouts
 	drains    drains
+	restarts  restarts
 	hotfixes  hotfixes
 	teams     teams
 	secrets   map[string]*secret // by name
@@ -131,7 +134,7 @@ func New(repository Repository) *Model {
 		secrets: map[string]*secret{}, barred: map[string]string{}, approved: map[string]bool{},
 		held: map[string]Moment{}, freed: map[string]bool{}, succeeded: map[string]bool{}, pins: pins{ordered: map[string]bool{}},
 		teams:    teams{fleetFreezes: map[string]Moment{}},
-		hotfixes: hotfixes{ordered: map[string]bool{}, protected: map[string]bool{}},
+		hotfixes: hotfixes{ordered: map[string]bool{}, protected: map[string]bool{}}, restarts: restarts{ended: map[string]bool{}},
 	}
 }
 
@@ -206,6 +209,7 @@ func (m *Model) follow(e event) {
 		}
 		m.fates[r.Id] = fateOf(r)
 	}
+	m.followRestarts(&e)
 	m.followRestore(&e)
 	m.followVariables(e)
 	m.followFiles(e)
@@ -254,8 +258,8 @@ func outlineOf(v View) string {
 		ids = append(ids, secret.Id)
 	}
 	s := v.Service
-	return fmt.Sprintf("file %d, frozen %q, paused %q, %d bars, %d holds, %d pinned, rollouts %v, releases and secrets %v",
-		s.GetFileVersion(), s.GetFrozenBecause(), v.Running().GetPausedBy(), len(s.GetBarred()), len(s.GetHeld()), len(v.Pinned), fates, ids)
+	return fmt.Sprintf("file %d, frozen %q, paused %q, %d bars, %d holds, %d pinned, restart %q, rollouts %v, releases and secrets %v",
+		s.GetFileVersion(), s.GetFrozenBecause(), v.Running().GetPausedBy(), len(s.GetBarred()), len(s.GetHeld()), len(v.Pinned), v.Restart.GetId(), fates, ids)
 }
 
 func short(id string) string { return id[:min(len(id), 12)] }

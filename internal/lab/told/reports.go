@@ -26,13 +26,17 @@ func (m *Model) AtRest(v View, reports Reports, hosts []Host) {
 	if m.awaitsKeep {
 		return
 	}
+	if v.Restart != nil {
+		m.violate("restart-never-begins", "the restart that %s has ordered is still waiting", v.Restart.By)
+	}
+	v.Rollouts = slices.DeleteFunc(slices.Clone(v.Rollouts), isRestart)
 	healthy := 0
 	for _, h := range hosts {
 		m.checkPinAtRest(v, h)
 		if m.checkDrainAtRest(v, h, reports.Status); v.Drained[h.Name] {
 			continue
 		}
-		if stable := cmp.Or(v.Pinned[h.Name], v.Stages[h.Stage].Stable); h.Serves.GetId() != stable.GetId() {
+		if stable := cmp.Or(v.Pinned[h.Name], v.Stages[h.Stage].Stable); cmp.Or(h.Serves.GetRestartOf(), h.Serves.GetId()) != stable.GetId() {
 			m.violate("host-off-its-goal", "%s serves the release of rollout %q, and not that of %q", h.Name, h.Serves.GetRollout(), stable.GetRollout())
 		}
 		if h.Serves != nil {

@@ -15,6 +15,7 @@ func (m *Model) Restored(to Moment, after View) {
 	clear(m.pins.ordered)
 	m.drains.restored()
 	clear(m.hotfixes.protected)
+	m.loseRestarts(after)
 	for _, r := range after.Rollouts {
 		m.fates[r.Id] = fateOf(r)
 	}
