@@ -49,7 +49,7 @@ func (o *outcome) record(output *artifact.Source, err error) (own error) {
 
 // makeOutputBeside is makeOutput for a trial. It builds a control at the same time, or just before if there is only one slot, so
 // that whatever is wrong outside the two commits is wrong for both. If this builder fails at either, it stops the other.
-func (a attempt) makeOutputBeside(ctx context.Context, control attempt) (*artifact.Source, outcome, error) {
+func (a attempt) makeOutputBeside(ctx context.Context, control attempt, repeatedElsewhere bool) (*artifact.Source, outcome, error) {
 	controlLog := &tail.Buffer{MaxBytes: controlLogBytes}
 	control.log = controlLog
 	if err := a.slots.take(ctx); err != nil {
@@ -85,6 +85,8 @@ func (a attempt) makeOutputBeside(ctx context.Context, control attempt) (*artifa
 	// Two builds can get in each other's way, as when their tests open the same port. So one that fails beside a success is repeated alone.
 	switch {
 	case err != nil || cap(a.slots) == 1 || hungTwice:
+	case own.failure != "" && other.failure == "" && repeatedElsewhere:
+		fmt.Fprintln(a.log, "\nfleetwave: it has failed beside another build, which counts only if it also fails alone on another builder")
 	case own.failure != "" && other.failure == "":
 		fmt.Fprintln(a.log, "\nfleetwave: it has failed beside another build, and is built again alone")
 		err = own.record(a.makeOutput(ctx))

@@ -85,6 +85,9 @@ func (br Editor) Review(next *api.Run) {
 	if raised := br.raiseFloor(); br.endIdleRounds() || raised {
 		br.deriveLine()
 	}
+	if br.holdWhatWavesReject() {
+		br.deriveLine()
+	}
 	br.showLine()
 	br.showReverts()
 	br.showProposals()

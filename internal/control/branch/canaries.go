@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/judge"
 	"github.com/fleetwave/fleetwave/internal/control/rejection"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/lists"
@@ -95,6 +96,9 @@ func (br Editor) startCanaryRound(start *api.StartCanaryRound) error {
 		return rejection.Conflictf("a round has one run or two, on hosts of free groups")
 	}
 	first, trial := br.CanaryGroups[round.Groups[0]-1], br.CommitByID(start.Trial).GetTrial().GetOpen()
+	if start.Round > 0 {
+		trial = judge.OpenRound(br.CommitByID(start.Trial).GetTrial(), start.Round)
+	}
 	for _, side := range start.Sides {
 		release, err := br.releaseToTry(side, int(first.Stage))
 		if err != nil {

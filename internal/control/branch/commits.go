@@ -257,7 +257,9 @@ func (br Editor) finishCommit(builder string, done *api.FinishCommitRequest) err
 		}
 		return nil
 	case ofRound:
-		if job, wanted := br.WantedJob(done.Job); wanted {
+		if job, wanted := br.WantedJob(done.Job); wanted && job.IsRepeat {
+			br.finishRepeat(job, builder, done)
+		} else if wanted {
 			br.finishRoundBuilds(job, builder, done)
 		}
 		return nil
@@ -459,6 +461,8 @@ func (br *Branch) NeedsBuilder(job judge.Job) bool {
 		return job.NeedsProbe
 	} else if job.Hedge != nil {
 		return job.HedgeResult() == nil
+	} else if job.IsRepeat {
+		return job.Round.Repeat.Result == api.CanaryRun_RESULT_UNSPECIFIED
 	} else if job.Round == nil {
 		return br.MayBuild(job.Commit)
 	}
@@ -472,7 +476,11 @@ func (br *Branch) NeedsBuilder(job judge.Job) bool {
 func (br *Branch) Job(id string) (job judge.Job, found bool) {
 	commit, ofRound := judge.CommitOf(id)
 	if e := br.line.Entry(br.CommitByID(commit)); ofRound {
-		job, found = e.RoundJob()
+		for _, round := range e.RoundJobs() {
+			if round.ID() == id {
+				job, found = round, true
+			}
+		}
 	} else if strings.HasSuffix(id, fleet.ProbeSuffix) {
 		job, found = e.ProbeOf(id)
 	} else if e != nil {
@@ -480,7 +488,7 @@ func (br *Branch) Job(id string) (job judge.Job, found bool) {
 			job, found = e.HedgeOf(id)
 		}
 	}
-	return job, found && (!ofRound || job.ID() == id)
+	return job, found
 }
 
 // WantedJob returns the job with an id, if a builder may take it.
@@ -505,8 +513,10 @@ func (br *Branch) BuildJob(job judge.Job) *api.ClaimCommitResponse {
 	}
 	claim := &api.ClaimCommitResponse{Service: br.Spec, Commit: proto.CloneOf(job.Commit), Job: job.ID(), Tree: job.Tree()}
 	if round := job.Round; round != nil {
-		claim.Tree, claim.Control, claim.ControlLeaveOut = round.Suspect.Tree, round.Control.Tree.Commit, changes(round.Control.Tree)
-		claim.PublishControl = round.OnHosts
+		if claim.Tree = round.Suspect.Tree; !job.IsRepeat {
+			claim.Control, claim.ControlLeaveOut = round.Control.Tree.Commit, changes(round.Control.Tree)
+			claim.PublishControl, claim.RepeatedElsewhere = round.OnHosts, round.Repeat != nil
+		}
 		// Later commits wait for the first round, so that must be quick. A revert needs a second.
 		claim.WithoutSharedCache = round.Number > 1
 	} else if job.IsProbe {

@@ -76,7 +76,7 @@ func (br *Branch) treesBuiltInto(build string) (origins []*api.Release) {
 				origins = append(origins, &api.Release{Commit: c.Id, Without: result.Without, BuiltFrom: result.BuiltFrom})
 			}
 		}
-		for _, round := range []*api.Round{c.Trial.GetOpen(), c.Trial.GetLast(), c.Trial.GetLastLost()} {
+		for _, round := range append([]*api.Round{c.Trial.GetOpen(), c.Trial.GetLast(), c.Trial.GetLastLost()}, c.Trial.GetHearing().GetOpen()...) {
 			if side := round.GetSuspect(); side.GetBuild() == build {
 				origins = append(origins, &api.Release{Commit: side.Tree.GetCommit(), Without: side.Tree.GetWithout(), BuiltFrom: side.BuiltFrom})
 			}

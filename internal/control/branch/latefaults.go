@@ -80,7 +80,7 @@ func (br *Branch) longBakeOf(c *api.Commit, without []string) (ms int64) {
 
 // LongBakeFor returns how long a canary run must bake, or zero if the service's bake will do.
 func (br *Branch) LongBakeFor(run *api.CanaryRun) (ms int64) {
-	if round := br.CommitByID(run.Trial).GetTrial().GetOpen(); round != nil {
+	if round := judge.OpenRound(br.CommitByID(run.Trial).GetTrial(), run.Round); round != nil {
 		for _, e := range br.line { // A pass would free all of these.
 			if e.Id == run.Trial || judge.Joined(round, e) {
 				ms = max(ms, e.Trial.GetLongBakeMs())

@@ -56,7 +56,8 @@ func (br *Branch) describeBranch() *judge.Branch {
 		MayHold: fleet.HoldsCommits(src), MayRevert: br.revertsCulprits(), RevertAfter: fleet.RevertAfter(src),
 		HasCanaries: br.HasCanaries(), BuiltElsewhere: br.BuildsElsewhere(), Outage: br.Incident(api.Incident_KIND_PROGRAMS) != nil,
 		Evidence: br.evidence, Find: br.CommitByID, Live: br.liveCommits(), NoCommitIsLive: br.hosts.Stable().GetCommit() == "",
-		Before: func(c *api.Commit) string { return br.Change(c).Before },
+		Before:   func(c *api.Commit) string { return br.Change(c).Before },
+		IsBarred: func(build string) bool { return br.Barred(build) != nil },
 	}
 	first := lists.At(br.window(), 0).GetSeq()
 	for _, c := range br.Commits {
@@ -74,7 +75,8 @@ func (br *Branch) describeBranch() *judge.Branch {
 		}
 	}
 	// After a rollback nothing older than the floor may ship, so the newest tree goes first however many wait.
-	b.Slow = br.buildsAreSlow()
+	b.Slow, b.BuildTakes, b.Remembered = br.buildsAreSlow(), br.LeastBuildTime(), br.Commits
+	b.MayHear = b.Slow && br.registry.Version() >= hearingsFrom
 	if b.Crowded = b.Slow && b.ShippedSeq >= b.Floor && br.isCrowded(b.Commits); br.mayProbe() {
 		b.Probe, b.Probing = br.probeEvidence, b.Crowded
 	}
@@ -195,6 +197,8 @@ func (br *Branch) runToShow(e *judge.Entry) *api.CanaryRun {
 // lost to new builds on two hosts is at most the likely culprit.
 func (br *Branch) accusation(e *judge.Entry) (because string, provedBy []string) {
 	switch t := e.Trial; {
+	case e.HeldByWaves() && len(t.LostOn) == 0 && t.LostInARow > 0:
+		return "it is the likely culprit: the branch without it succeeded, and " + t.LastLost.Suspect.Failure, nil
 	case e.Named && !t.OnHosts:
 		return "it broke the build: it " + fleet.Losses(t), t.LostOn
 	case e.Named && len(t.LostOn) < 2:

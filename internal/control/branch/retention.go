@@ -90,7 +90,7 @@ func (br *Branch) neededBuilds(queued, spare int) map[string]bool {
 		}
 	}
 	for i, e := range br.line {
-		if round := e.Trial.GetOpen(); round != nil {
+		for _, round := range judge.OpenRounds(e.Trial) {
 			needed[round.Suspect.Build], needed[round.Control.Build] = true, true
 		}
 		if _, awaited := e.ProbeJob(); awaited {

@@ -17,9 +17,12 @@ import (
 // This file follows a trial's round from its beginning, through a builder and the canaries, to its outcome. The judge chooses its
 // trees, and says what the outcome means.
 
+// hearingsFrom is the first version of the state in which a trial may have several open rounds.
+const hearingsFrom = 4
+
 func (br *Branch) beginRound(begin *api.BeginRound) error {
 	e := br.line.Entry(br.CommitByID(begin.Commit))
-	if e == nil || e.Next == nil {
+	if e == nil || e.Next == nil || e.Next.Round.InHearing && br.registry.FleetTime() < e.Next.Due {
 		return rejection.Conflictf("commit %s needs no round", fleet.Short(begin.Commit))
 	}
 	if e.Trial = judge.Begin(e, begin.Coin, br.registry.Now()); br.BuildsElsewhere() {
@@ -32,7 +35,7 @@ func (br *Branch) beginRound(begin *api.BeginRound) error {
 func (br Editor) finishRoundBuilds(job judge.Job, builder string, done *api.FinishCommitRequest) {
 	c := job.Commit
 	c.Trial = proto.CloneOf(c.Trial)
-	round := c.Trial.Open
+	round := judge.OpenRound(c.Trial, job.Round.Number)
 	round.Builder, round.Built = builder, br.registry.Now()
 	take := func(side *api.Round_Side, build, failure string) {
 		switch {
@@ -70,7 +73,27 @@ func (br Editor) finishRoundBuilds(job judge.Job, builder string, done *api.Fini
 		reason := fmt.Sprintf("commit %s was built before, and now fails to build on %s: %s", fleet.Short(control.GetId()), builder, done.ControlFailure)
 		br.beginIncident(api.Incident_KIND_BUILDS, reason, nil, []string{builder})
 	}
-	br.settleRound(c)
+	br.settleRound(c, round)
+}
+
+// finishRepeat takes a builder's report on the suspect's tree of a round, which another builds beside the control.
+func (br Editor) finishRepeat(job judge.Job, builder string, done *api.FinishCommitRequest) {
+	c := job.Commit
+	c.Trial = proto.CloneOf(c.Trial)
+	round := judge.OpenRound(c.Trial, job.Round.Number)
+	switch {
+	case done.Conflicts:
+		round.Repeat.Result, round.Suspect.Result = api.CanaryRun_RESULT_CANCELLED, api.CanaryRun_RESULT_CANCELLED
+	case done.Failure != "":
+		round.Repeat.Result, round.Repeat.FailedOn = api.CanaryRun_RESULT_FAILED, []string{builder}
+	default:
+		round.Repeat.Result, round.Builder, round.Built = api.CanaryRun_RESULT_PASSED, builder, br.registry.Now()
+		round.Suspect = &api.Round_Side{
+			Tree: round.Suspect.Tree, Result: api.CanaryRun_RESULT_PASSED, Build: done.Build, BuiltFrom: fleet.Line(done.BuiltFrom, maxSubjectBytes),
+		}
+		br.noteBuildsWork(done)
+	}
+	br.settleRound(c, round)
 }
 
 // canBuild reports whether trees like this one have been built. A command that only fetches what was made elsewhere knows none that
@@ -81,7 +104,7 @@ func (br *Branch) canBuild(tree *api.Tree) bool {
 
 // OpenRound returns the round that a canary run belongs to, or nil if that has ended or the run is part of none.
 func (br *Branch) OpenRound(run *api.CanaryRun) *api.Round {
-	if round := br.CommitByID(run.Trial).GetTrial().GetOpen(); round != nil && round.Number == run.Round && SideOf(round, run).Build == run.Build {
+	if round := judge.OpenRound(br.CommitByID(run.Trial).GetTrial(), run.Round); round != nil && SideOf(round, run).Build == run.Build {
 		return round
 	}
 	return nil
@@ -102,17 +125,18 @@ func (br Editor) takeRuns(runs []*api.CanaryRun) {
 	}
 	c := br.CommitByID(runs[0].Trial)
 	c.Trial = proto.CloneOf(c.Trial)
+	round := br.OpenRound(runs[0])
 	for _, run := range runs {
-		side := SideOf(c.Trial.Open, run)
+		side := SideOf(round, run)
 		side.Result, side.FailedOn, side.Failure = run.Result, run.FailedOn, run.Reason
 		if run.Result == api.CanaryRun_RESULT_FAILED && lists.Includes(br.DoubtedHosts, run.FailedOn) && !run.Control {
 			side.Result = api.CanaryRun_RESULT_CANCELLED // Sound releases fail there too.
 		}
 		if run.Control && run.Result == api.CanaryRun_RESULT_FAILED && !run.HadPassed {
-			br.adoptControl(c.Trial.Open)
+			br.adoptControl(round)
 		}
 	}
-	br.settleRound(c)
+	br.settleRound(c, round)
 }
 
 // adoptControl takes a control that has failed where its tree had never passed. The fault may have begun there, so its build
@@ -128,8 +152,7 @@ func (br *Branch) adoptControl(round *api.Round) {
 }
 
 // settleRound ends a commit's open round if its results are enough.
-func (br Editor) settleRound(c *api.Commit) {
-	round := c.Trial.Open
+func (br Editor) settleRound(c *api.Commit, round *api.Round) {
 	if bar := br.Barred(round.Suspect.Build); bar != nil && round.Suspect.Result == api.CanaryRun_RESULT_UNSPECIFIED {
 		round.Suspect.Result, round.Suspect.Failure = api.CanaryRun_RESULT_FAILED, "its build is barred: "+bar.Reason
 	}
@@ -137,24 +160,22 @@ func (br Editor) settleRound(c *api.Commit) {
 		round.Control.Result = api.CanaryRun_RESULT_CANCELLED
 	}
 	if outcome := judge.Outcome(round); outcome != api.Round_OUTCOME_UNSPECIFIED {
-		round.OnLoneCanary = outcome == api.Round_OUTCOME_LOST && br.controlRanWhereSuspectFailed(c)
-		br.endRound(c, outcome)
+		round.OnLoneCanary = outcome == api.Round_OUTCOME_LOST && br.controlRanWhereSuspectFailed(c, round)
+		br.endRound(c, round, outcome)
 	}
 }
 
 // controlRanWhereSuspectFailed reports whether both sides of a commit's open round have had the same hosts.
-func (br *Branch) controlRanWhereSuspectFailed(c *api.Commit) bool {
-	round := c.Trial.Open
+func (br *Branch) controlRanWhereSuspectFailed(c *api.Commit, round *api.Round) bool {
 	return slices.ContainsFunc(br.CanaryRuns, func(run *api.CanaryRun) bool {
 		isControl := run.Control && run.Trial == c.Id && run.Round == round.Number
 		return isControl && slices.Equal(run.Hosts, round.Suspect.FailedOn)
 	})
 }
 
-func (br Editor) endRound(c *api.Commit, outcome api.Round_Outcome) {
+func (br Editor) endRound(c *api.Commit, round *api.Round, outcome api.Round_Outcome) {
 	wasHeld, freed := c.Trial.Held != nil, false
-	c.Trial, freed = judge.End(c.Trial, outcome, br.returnSeq(), br.registry.Now())
-	round := c.Trial.Last
+	c.Trial, freed = judge.End(c.Trial, round.Number, outcome, br.returnSeq(), br.registry.Now())
 	if !wasHeld && c.Trial.Held != nil && c.ShippedIn == "" {
 		br.announceHold(c, "held")
 	}
@@ -196,32 +217,35 @@ func (br *Branch) returnSeq() uint64 {
 // endIdleRounds ends the rounds that can no longer show anything, and reports whether there were any.
 func (br Editor) endIdleRounds() (ended bool) {
 	for _, e := range br.line {
-		round := e.Trial.GetOpen()
-		if round == nil {
-			continue
-		}
-		isGone := func(side *api.Round_Side) bool {
-			dropped := br.CommitByID(side.Tree.Commit).GetDropped()
-			unusable := br.Build(side.Build) == nil && br.BuildsElsewhere() || br.Barred(side.Build) != nil
-			return dropped || side.Result == api.CanaryRun_RESULT_UNSPECIFIED && round.Built != nil && (unusable || !br.HasCanaries())
-		}
-		outage := round.OnHosts && br.Incident(api.Incident_KIND_PROGRAMS) != nil
-		if !e.OnTrial || outage || br.RoundIsHeld(round) || round.Settings != br.nextDigest || isGone(round.Suspect) || isGone(round.Control) || br.lacksLikelyFix(e) {
-			br.endRound(e.Commit, api.Round_OUTCOME_VOID)
-			ended = true
-		} else if br.controlHasSuspect(e) {
-			e.Trial = judge.Withdraw(e.Trial)
-			ended = true
+		for _, round := range judge.OpenRounds(e.Trial) {
+			if br.canShowNothing(e, round) {
+				br.endRound(e.Commit, round, api.Round_OUTCOME_VOID)
+				ended = true
+			} else if br.controlHasSuspect(e, round) {
+				e.Trial = judge.Withdraw(e.Trial, round.Number)
+				ended = true
+			}
 		}
 	}
 	return ended
 }
 
+func (br *Branch) canShowNothing(e *judge.Entry, round *api.Round) bool {
+	isGone := func(side *api.Round_Side) bool {
+		dropped := br.CommitByID(side.Tree.Commit).GetDropped()
+		unusable := br.Build(side.Build) == nil && br.BuildsElsewhere() || br.Barred(side.Build) != nil
+		return dropped || side.Result == api.CanaryRun_RESULT_UNSPECIFIED && round.Built != nil && (unusable || !br.HasCanaries())
+	}
+	outage := round.OnHosts && br.Incident(api.Incident_KIND_PROGRAMS) != nil
+	return !e.OnTrial || outage || br.RoundIsHeld(round) || round.Settings != br.nextDigest || isGone(round.Suspect) || isGone(round.Control) || br.lacksLikelyFix(e, round)
+}
+
 // controlHasSuspect reports whether a suspect's round is still being built on a commit that has since become a suspect too. Its control
 // would probably fail, and the trees behind both suspects would have waited for it in vain.
-func (br *Branch) controlHasSuspect(e *judge.Entry) bool {
-	round := e.Trial.Open
-	if !e.Suspect() || !e.Out || round.Built != nil || round.Whole || !br.described.Probing {
+func (br *Branch) controlHasSuspect(e *judge.Entry, round *api.Round) bool {
+	if round.InHearing {
+		return br.line.ControlHasSuspect(e, round, br.CommitByID)
+	} else if !e.Suspect() || !e.Out || round.Built != nil || round.Whole || !br.described.Probing {
 		return false
 	}
 	control := br.CommitByID(round.Control.Tree.Commit)
@@ -237,8 +261,7 @@ const roundsThatGiveWay = 3
 
 // lacksLikelyFix reports whether an open round may hang until its timeout, although a commit that needs the suspect has come since it
 // began. Such a commit is often the fix, and is tried only in a round.
-func (br *Branch) lacksLikelyFix(e *judge.Entry) bool {
-	round := e.Trial.Open
+func (br *Branch) lacksLikelyFix(e *judge.Entry, round *api.Round) bool {
 	if round.Built != nil || round.Whole || round.Companion != "" || round.Number > roundsThatGiveWay || !e.Out || !e.WasOverdue() {
 		return false
 	}

@@ -104,8 +104,7 @@ const CannotBuild, CannotRevert = " cannot build commit ", " cannot revert commi
 // WhyUnbuilt says why a builder keeps letting go of a commit that still needs a build, or is empty. With nil, any commit will do.
 func (q *Queue) WhyUnbuilt(now time.Duration, svc *state.Service, only *api.Commit) string {
 	wanted := func(c *api.Commit) bool {
-		round, open := svc.Line().Entry(c).RoundJob()
-		return svc.MayBuild(c) || open && svc.NeedsBuilder(round)
+		return svc.MayBuild(c) || slices.ContainsFunc(svc.Line().Entry(c).RoundJobs(), svc.NeedsBuilder)
 	}
 	return q.explainSetback(now, svc, only, CannotBuild, wanted, func(said setbacks) *api.Setback { return said.builds[svc.Name()] })
 }

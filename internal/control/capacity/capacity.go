@@ -27,6 +27,8 @@ const (
 // A Demand is what one service has lately asked of builders and canaries. It is zero if its builds are quick.
 type Demand struct {
 	CommitsPerHour float64
+	// RoundsPerHour counts the rounds that those commits have had on canaries.
+	RoundsPerHour float64
 	Build, Run     time.Duration
 }
 
@@ -35,7 +37,7 @@ func Measure(now time.Duration, commits []*api.Commit, build time.Duration, poli
 	if build < slowBuild {
 		return Demand{}
 	}
-	var merges int
+	var merges, rounds int
 	var runs []time.Duration
 	first := now + 1
 	for _, c := range slices.Backward(commits) {
@@ -47,11 +49,15 @@ func Measure(now time.Duration, commits []*api.Commit, build time.Duration, poli
 		if !c.Ignored && seen < first { // A push of many commits says nothing of the rate at which they come.
 			merges, first = merges+1, seen
 		}
+		if t := c.Trial; t.GetOnHosts() {
+			rounds += int(max(t.Last.GetNumber(), t.Hearing.GetLastNumber()))
+		}
 		if run := c.Canary; run.GetResult() == api.CanaryRun_RESULT_PASSED {
 			runs = append(runs, fleet.Millis(run.Ended.GetFleetMs()-run.Started.GetFleetMs()))
 		}
 	}
-	d := Demand{CommitsPerHour: float64(merges) / max(now-first, leastWindow).Hours(), Build: build, Run: fleet.Millis(policy.GetBakeMs())}
+	hours := max(now-first, leastWindow).Hours()
+	d := Demand{CommitsPerHour: float64(merges) / hours, RoundsPerHour: float64(rounds) / hours, Build: build, Run: fleet.Millis(policy.GetBakeMs())}
 	if slices.Sort(runs); len(runs) > 0 {
 		d.Run = runs[len(runs)/2]
 	}
@@ -80,7 +86,11 @@ func (d Demand) Shortage(s Supply) *api.Shortage {
 		short.BuildersWanted = uint32(math.Ceil(buildsPerLoad * s.BuildLoad * float64(s.Builders) / float64(s.Builds)))
 	}
 	// With less than one merge during a build, the waves find a bad commit as soon as canaries would.
-	if load := d.CommitsPerHour * d.Run.Hours(); d.BuildLoad() >= 1 && float64(s.Groups) < min(load, fleet.MaxCanaryGroups) {
+	runs := d.CommitsPerHour + d.RoundsPerHour
+	if s.GroupSize == 1 {
+		runs += d.RoundsPerHour // Each side needs a group.
+	}
+	if load := runs * d.Run.Hours(); d.BuildLoad() >= 1 && float64(s.Groups) < min(load, fleet.MaxCanaryGroups) {
 		short.CanaryGroupsWanted = uint32(min(math.Ceil(groupsPerLoad*load)+groupsForARound, fleet.MaxCanaryGroups))
 		short.CanaryHostsWanted = short.CanaryGroupsWanted * uint32(s.GroupSize)
 	}

@@ -42,6 +42,19 @@ func TestAPeakHourNeedsBuildersAndCanaries(t *testing.T) {
 	}
 }
 
+func TestRoundsNeedCanariesToo(t *testing.T) {
+	commits, now := merged(600, 5800*time.Millisecond)
+	if d := Measure(now, commits, 5*time.Minute, nil); d.Shortage(supplyFor(d, 40, 12)) != nil {
+		t.Fatal("twelve groups are too few for sound commits")
+	}
+	for i := 0; i < len(commits); i += 25 {
+		commits[i].Trial = &api.Trial{OnHosts: true, Last: &api.Round{Number: 4}}
+	}
+	if d := Measure(now, commits, 5*time.Minute, nil); d.Shortage(supplyFor(d, 40, 12)).GetCanaryGroupsWanted() != 22 {
+		t.Errorf("with one bad commit in 25, the fleet is told %v", d.Shortage(supplyFor(d, 40, 12)))
+	}
+}
+
 func TestNothingIsShortWithoutASteadyStreamOfSlowBuilds(t *testing.T) {
 	peak, end := merged(600, 5800*time.Millisecond)
 	onePush, pushed := merged(500, 0)

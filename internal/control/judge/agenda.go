@@ -32,6 +32,8 @@ const (
 type Job struct {
 	*Entry
 	Round *api.Round
+	// IsRepeat means that the job is only the suspect's tree of that round, on another builder.
+	IsRepeat bool
 	// Hedge is the tree to build, if that is not the entry's own.
 	Hedge   *api.Tree
 	IsProbe bool
@@ -43,6 +45,8 @@ type Job struct {
 // ID names the job among those of its service. For a commit as it is on the branch, it is the commit's id.
 func (j Job) ID() string {
 	switch {
+	case j.IsRepeat:
+		return fmt.Sprintf("%s/round-%d-%s-repeat", j.Id, j.Round.Number, fleet.TreeID(j.Round.Suspect.Tree))
 	case j.Round != nil:
 		return fmt.Sprintf("%s/round-%d-%s", j.Id, j.Round.Number, fleet.TreeID(j.Round.Suspect.Tree))
 	case j.IsProbe && j.ProbeFrom > 0 && j.ProbeFrom < j.Seq:
@@ -97,12 +101,22 @@ func (e *Entry) ProbeOf(job string) (Job, bool) {
 // Job returns the job of the entry's own tree.
 func (e *Entry) Job() Job { return Job{Entry: e, Urgency: e.Urgency} }
 
-// RoundJob returns the job of the entry's open round, if it has one that still matters.
-func (e *Entry) RoundJob() (Job, bool) {
-	if e == nil || !e.OnTrial || e.Trial.GetOpen() == nil {
-		return Job{}, false
+// RoundJobs returns the jobs of the entry's open rounds, if those still matter.
+func (e *Entry) RoundJobs() (jobs []Job) {
+	if e == nil || !e.OnTrial {
+		return nil
 	}
-	return Job{Entry: e, Round: e.Trial.Open, Urgency: e.roundUrgency}, true
+	for _, round := range OpenRounds(e.Trial) {
+		job := Job{Entry: e, Round: round, Urgency: e.roundUrgency}
+		if round.InHearing {
+			job.Urgency = Waiting
+		}
+		if jobs = append(jobs, job); round.Repeat != nil {
+			job.IsRepeat = true
+			jobs = append(jobs, job)
+		}
+	}
+	return jobs
 }
 
 // agenda gives each entry its urgency, and returns the jobs in order. Among equals rounds go first, and then the newest tree.
@@ -125,10 +139,8 @@ func (w *walk) agenda() (jobs []Job) {
 		carried = carried || e.Status == Passed && e.MayShip()
 	}
 
-	for _, e := range l {
-		if job, open := e.RoundJob(); open {
-			jobs = append(jobs, job)
-		}
+	for _, e := range w.onTrial {
+		jobs = append(jobs, e.RoundJobs()...)
 	}
 	var newestBuilt uint64
 	for _, e := range l {

@@ -31,6 +31,8 @@ type Entry struct {
 	RevertedNeeds []string
 	// Out means that the trees after it lack it. Its own tree never ships.
 	Out bool
+	// MayBeLeftOut means that it has yet to ship, and that no rule keeps trains from going on without it.
+	MayBeLeftOut bool
 	// Waits means that its tree has something that the stable release lacks.
 	Waits bool
 	// Provisional means that its tree lacks a suspect, and may ship only once that has lost a round.
@@ -60,6 +62,8 @@ type Entry struct {
 
 	// failure is the evidence that made it a suspect. For a commit that was returning, that is about a later tree.
 	failure Evidence
+	// accusedWith has the commits on trial, itself among them, that one run of a probe has made suspects.
+	accusedWith []*Entry
 	// recurred means that a later tree has inherited its failure, and has failed to build too.
 	recurred bool
 	// returnsAt is the first position whose tree may have it again, if it is out only until then.
@@ -70,6 +74,8 @@ type Entry struct {
 	returning []*Entry
 	// roundUrgency is that of its open or next round.
 	roundUrgency Urgency
+	// hearing is nil if it has none.
+	hearing *hearing
 }
 
 // Tree returns the entry's tree.
@@ -124,7 +130,7 @@ func (e *Entry) Unbuildable() (ids []string) {
 // fixes reports whether a tree has passed the test that an earlier one failed. Canaries cannot make up for a failed rollout.
 func (e Evidence) fixes(fault *Entry) bool {
 	switch {
-	case fault.Status == Barred:
+	case fault.Status == Barred || fault.HeldByWaves():
 		return false
 	case !fault.OnHosts():
 		return e.Status >= Untried
@@ -148,11 +154,16 @@ type Line []*Entry
 
 // Entry returns a commit's entry, or nil.
 func (l Line) Entry(c *api.Commit) *Entry {
-	i, found := slices.BinarySearchFunc(l, c.GetSeq(), func(e *Entry, seq uint64) int { return cmp.Compare(e.Seq, seq) })
-	if !found {
-		return nil
+	if i := l.index(c.GetSeq()); i < len(l) && l[i].Seq == c.GetSeq() {
+		return l[i]
 	}
-	return l[i]
+	return nil
+}
+
+// index counts the entries before a position.
+func (l Line) index(seq uint64) int {
+	i, _ := slices.BinarySearchFunc(l, seq, func(e *Entry, seq uint64) int { return cmp.Compare(e.Seq, seq) })
+	return i
 }
 
 // Head returns the newest entry that is not left out, or nil.

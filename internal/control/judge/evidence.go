@@ -2,6 +2,7 @@ package judge
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -11,6 +12,8 @@ import (
 type Branch struct {
 	// Commits are those that have yet to ship and the last few that have, oldest first. None is dropped or ignored.
 	Commits []*api.Commit
+	// Remembered are all that have not been forgotten, one for each position.
+	Remembered []*api.Commit
 	// Of all that are remembered and on the branch, Reverted are those with a revert, and IgnoredDependants the ignored ones with a Depends-On.
 	Reverted, IgnoredDependants []*api.Commit
 	// Reverts are those that revert anything.
@@ -41,12 +44,25 @@ type Branch struct {
 	// Slow means that builds are, Crowded that many commits have come in the time of one, and Probing that new ones get probes for that reason.
 	Slow, Crowded, Probing bool
 	Unproven               Unproven
+	// BuildTakes is the usual time of a build, and MayHear means that it is so long that reverts get hearings.
+	BuildTakes time.Duration
+	MayHear    bool
 	// Live reports whether the stable or the rolling release has a commit.
 	Live func(*api.Commit) bool
+	// IsBarred reports whether a build is.
+	IsBarred func(build string) bool
 	// Find returns any commit that is remembered, or nil.
 	Find func(id string) *api.Commit
 	// Before returns the id of the position just before a commit, which may be that of an ignored one.
 	Before func(*api.Commit) string
+}
+
+// rememberedBetween returns the commits after one position, up to and including another.
+func (b *Branch) rememberedBetween(after, upTo uint64) []*api.Commit {
+	count := func(seq uint64) int {
+		return sort.Search(len(b.Remembered), func(i int) bool { return b.Remembered[i].Seq > seq })
+	}
+	return b.Remembered[count(min(after, upTo)):count(upTo)]
 }
 
 // A Status is how far a tree has come with builders and canaries.

@@ -28,12 +28,21 @@ func Judge(b *Branch) Review {
 	}
 	for _, e := range w.line {
 		if e.OnTrial {
-			w.decide(e)
-			w.planRound(e)
-			e.AwaitsFix = e.AwaitsFix || w.awaitsWholeRound(e)
+			w.onTrial = append(w.onTrial, e)
+		}
+		if e.Out {
+			w.allOut = append(w.allOut, e)
 		}
 	}
+	for _, e := range w.onTrial {
+		w.decide(e)
+		w.planRound(e)
+		w.planHearing(e)
+		w.putOffAfterWaves(e)
+		e.AwaitsFix = e.AwaitsFix || w.awaitsWholeRound(e)
+	}
 	w.readProbes()
+	w.groupAccused()
 	return Review{Line: w.line, Agenda: w.agenda()}
 }
 
@@ -70,6 +79,8 @@ type walk struct {
 	accused map[string]Evidence
 
 	line Line
+	// onTrial and allOut have those of the line that are on trial, and that are left out, once it is complete.
+	onTrial, allOut []*Entry
 	// out has the commits that the next tree lacks, oldest first. Those that await their revert's position have no Hold.
 	out []*Entry
 	// faults are the entries that the next tree has, in which a failure began that no later one has fixed.
@@ -153,6 +164,7 @@ func (w *walk) leftBehind(c *api.Commit) {
 		e.returnsAt = max(w.tip, min(c.Trial.GetReturnsAt(), w.lastReturn))
 	}
 	w.leaveOut(e, reason, needed)
+	e.MayBeLeftOut = w.guard(c) == unguarded
 	if c.HoldOrder != nil && !w.MayHold {
 		e.Hold.Guard = api.Hold_GUARD_POLICY
 	}
@@ -187,6 +199,7 @@ func (w *walk) step(c *api.Commit, later []*api.Commit) {
 	if !e.OnTrial && len(needed)+len(e.RevertedNeeds) == 0 {
 		e.OnTrial = w.beginsAFault(e) || guard == unguarded && (w.suspectByProbe(e) || w.beginsALateFault(e, later) || w.beginsTheBranchBadly(e, later))
 	}
+	e.MayBeLeftOut = guard == unguarded
 	returnsAt := min(c.Trial.GetReturnsAt(), w.lastReturn)
 	switch {
 	case guard == api.Hold_GUARD_LIVE:
@@ -383,7 +396,7 @@ func (w *walk) suspectReturning(failed *Entry) {
 	var tried []string
 	for _, e := range failed.returning {
 		if last := e.Trial.GetLast(); last.GetOutcome() == api.Round_OUTCOME_PASSED {
-			tried = slices.Concat(tried, last.Dependants, []string{e.Id, last.Companion})
+			tried = slices.Concat(tried, last.Dependants, []string{e.Id}, Companions(last))
 			if last.Whole {
 				tried = ids(failed.returning)
 			}

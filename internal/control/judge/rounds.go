@@ -3,6 +3,7 @@ package judge
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -35,7 +36,15 @@ func (w *walk) planRound(e *Entry) {
 	}
 	control := w.controlFor(e)
 	if control == nil && w.mayBuildBesideParent(e) {
-		e.Next = &Wanted{Round: w.roundOn(e.Parent, e, e)}
+		// It is tried alone first, and then with whatever may be its fix. If that builds, the line runs it.
+		round := w.roundOn(e.Parent, e)
+		mayBeFixed := round.MayBeFixed || e.Suspect() && len(round.Dependants) > 0 && slices.Contains(t.GetTriedWith(), e.Id)
+		if round.OnHosts = false; !mayBeFixed && !e.Suspect() {
+			return
+		} else if !mayBeFixed {
+			round = w.roundOn(e.Parent, e, e)
+		}
+		e.Next = &Wanted{Round: round}
 		if ended := fleet.Millis(t.GetLast().GetEnded().GetFleetMs()); ended > 0 {
 			e.Next.Due = ended + fleet.ProbePause(ended-fleet.Millis(t.Began.GetFleetMs()))
 		}
@@ -44,7 +53,7 @@ func (w *walk) planRound(e *Entry) {
 	if control == nil || slices.ContainsFunc(e.Hold.GetNeeds(), func(id string) bool { return slices.Contains(control.Lacks, id) }) {
 		return
 	}
-	round, last := w.roundOn(control, e, nil), t.GetLast()
+	round, last := w.roundOn(control, e), t.GetLast()
 	if last == nil {
 		e.Next = &Wanted{Round: round}
 		return
@@ -148,11 +157,11 @@ func (w *walk) controlFor(e *Entry) *Entry {
 	return nil
 }
 
-// roundOn returns the round that compares a control with the same tree and a commit, its dependants and perhaps a companion.
-func (w *walk) roundOn(control, e, companion *Entry) *api.Round {
+// roundOn returns the round that compares a control with the same tree and a commit, its dependants and any companions.
+func (w *walk) roundOn(control, e *Entry, companions ...*Entry) *api.Round {
 	round := &api.Round{
-		Number: e.Trial.GetLast().GetNumber() + 1, Settings: w.Settings, Reach: max(control.Seq, e.Seq),
-		OnHosts: w.HasCanaries && (e.OnHosts() || companion != nil && companion.OnHosts()),
+		Number: nextNumber(e.Trial), Settings: w.Settings, Reach: max(control.Seq, e.Seq),
+		OnHosts: w.HasCanaries && (e.OnHosts() || slices.ContainsFunc(companions, (*Entry).OnHosts)),
 		Suspect: &api.Round_Side{Tree: e.Tree()},
 		Control: &api.Round_Side{Tree: control.Tree(), StandsFor: control.Id, EarlierBuild: control.Settled.GetBuild()},
 	}
@@ -163,15 +172,15 @@ func (w *walk) roundOn(control, e, companion *Entry) *api.Round {
 
 	// Every commit between the control and the next one in the line is left out, and may join the round.
 	lacks := slices.Clone(control.Lacks)
-	for _, c := range w.Commits {
-		if later := w.line.Entry(c); c.Seq > control.Seq && later != nil && !later.Out && later != e || c.Seq > e.Seq && !e.Out {
+	after := w.Commits[sort.Search(len(w.Commits), func(i int) bool { return w.Commits[i].Seq > control.Seq }):]
+	for _, c := range after {
+		if later := w.line.Entry(c); later != nil && !later.Out && later != e || c.Seq > e.Seq && !e.Out {
 			break
-		} else if c.Seq > control.Seq {
-			lacks, round.Reach = append(lacks, c.Id), c.Seq
 		}
+		lacks, round.Reach = append(lacks, c.Id), c.Seq
 	}
 	if e.Out {
-		w.addToControl(round, slices.Clone(lacks), control, e, companion)
+		w.addToControl(round, slices.Clone(lacks), control, e, companions)
 		// If later commits have mended its build, it has still never run. It would return where no parent could be its control.
 		round.OnHosts = round.OnHosts || w.HasCanaries && round.Suspect.Tree.Commit != e.Id
 	}
@@ -183,15 +192,18 @@ func (w *walk) roundOn(control, e, companion *Entry) *api.Round {
 	case len(round.Suspect.Tree.Without) > 0:
 		round.Control.Tree = &api.Tree{Commit: tip.Id, Without: slices.DeleteFunc(lacks, func(id string) bool { return w.Find(id).Seq > tip.Seq })}
 	default:
-		next := w.Commits[slices.IndexFunc(w.Commits, func(c *api.Commit) bool { return c.Seq > control.Seq })]
-		round.Control.Tree.Commit = cmp.Or(w.Before(next), control.Id)
+		round.Control.Tree.Commit = cmp.Or(w.Before(after[0]), control.Id)
 	}
-	round.MayBeFixed = companion != nil && companion != e || w.differsFromLastLoss(e, round)
+	// A builder would repeat a failed build after the round, and many commits would wait for that.
+	if w.MayHear && w.Probing && e.Out && e.Suspect() && !round.OnHosts && !e.WasOverdue() {
+		round.Repeat = &api.Round_Side{}
+	}
+	round.MayBeFixed = len(companions) > 0 && companions[0] != e || w.differsFromLastLoss(e, round)
 	return round
 }
 
 // addToControl makes the suspect's side of a round for a commit that is left out, by taking commits off the list of those that it lacks.
-func (w *walk) addToControl(round *api.Round, lacks []string, control, e, companion *Entry) {
+func (w *walk) addToControl(round *api.Round, lacks []string, control, e *Entry, companions []*Entry) {
 	tip := control
 	add := func(member *Entry) {
 		if lacks = slices.DeleteFunc(lacks, func(id string) bool { return id == member.Id }); member.Seq > tip.Seq {
@@ -199,13 +211,15 @@ func (w *walk) addToControl(round *api.Round, lacks []string, control, e, compan
 		}
 	}
 	isLacked := func(id string) bool { return slices.Contains(lacks, id) }
-	if add(e); companion != nil {
-		add(companion)
-		round.Companion = companion.Id
+	if add(e); len(companions) > 0 {
+		round.Companion, round.MoreCompanions = companions[0].Id, ids(companions[1:])
 	}
-	for _, other := range w.line {
+	for _, companion := range companions {
+		add(companion)
+	}
+	for _, other := range w.allOut {
 		isDependant := other.HoldReason() == api.Hold_REASON_NEEDS && isLacked(other.Id) && !slices.ContainsFunc(other.Hold.Needs, isLacked)
-		if isDependant && companion != e && len(other.RevertedNeeds) == 0 {
+		if isDependant && round.Companion != e.Id && len(other.RevertedNeeds) == 0 {
 			add(other)
 			round.Dependants = append(round.Dependants, other.Id)
 		}
@@ -239,9 +253,8 @@ func (w *walk) differsFromLastLoss(e *Entry, round *api.Round) bool {
 		e.Trial.OnHosts && lost.Settings != round.Settings
 }
 
-// mayBuildBesideParent reports whether a suspect can have a round of builds alone. The control may then be a tree that no host may run.
+// mayBuildBesideParent reports whether a commit on trial can have a round of builds alone. The control may then be a tree that no host may run.
 // Later suspects wait for this one, so without that round no tree might ever pass and become its control.
 func (w *walk) mayBuildBesideParent(e *Entry) bool {
-	failedToBuild := e.Suspect() && !e.OnHosts()
-	return failedToBuild && e.Out && e.Parent != nil && e.Parent.Seq >= w.tip && len(e.Hold.Needs) == 0
+	return !e.OnHosts() && e.Out && e.Parent != nil && e.Parent.Seq >= w.tip && len(e.Hold.Needs) == 0
 }

@@ -32,13 +32,16 @@ func Begin(e *Entry, coin uint64, now *api.Stamp) *api.Trial {
 			t.Held, t.PassedInARow = now, 0 // It has lost before, and has failed again on its return.
 		}
 	}
-	t.Open = proto.CloneOf(e.Next.Round)
-	if e.Outrun {
+	round := proto.CloneOf(e.Next.Round)
+	if round.Coin, round.Began = coin, now; round.InHearing {
+		beginInHearing(t, round, e.hearing.upTo)
+		return t
+	}
+	if t.Open = round; e.Outrun {
 		t.Overtaken = roundsToCatchUp + 1 // A revert that has been proposed stays so, even if the branch goes quiet.
 	} else if e.AwaitsFix && t.Open.Companion == "" && !t.Open.Whole {
 		t.Overtaken++
 	}
-	t.Open.Coin, t.Open.Began = coin, now
 	return t
 }
 
@@ -50,23 +53,32 @@ func Outcome(round *api.Round) api.Round_Outcome {
 	case round.Whole && suspect == api.CanaryRun_RESULT_UNSPECIFIED: // The branch may well pass where a part of it cannot be built.
 	case suspect == api.CanaryRun_RESULT_CANCELLED, control == api.CanaryRun_RESULT_CANCELLED, control == api.CanaryRun_RESULT_FAILED:
 		return api.Round_OUTCOME_VOID
+	case round.Repeat != nil && round.Repeat.Result == api.CanaryRun_RESULT_UNSPECIFIED:
 	case suspect == api.CanaryRun_RESULT_FAILED && control == api.CanaryRun_RESULT_PASSED:
 		return api.Round_OUTCOME_LOST
 	}
 	return api.Round_OUTCOME_UNSPECIFIED
 }
 
-// End returns a trial whose open round has ended, and whether that frees the commit and those that joined it. returnsAt is as
+// End returns a trial whose round with a number has ended, and whether that frees the commit and those that joined it. returnsAt is as
 // for Free.
-func End(trial *api.Trial, outcome api.Round_Outcome, returnsAt uint64, now *api.Stamp) (t *api.Trial, freed bool) {
+func End(trial *api.Trial, number uint32, outcome api.Round_Outcome, returnsAt uint64, now *api.Stamp) (t *api.Trial, freed bool) {
 	t = copyOf(trial)
-	round := t.Open
-	round.Outcome, round.Ended, t.Last, t.Open = outcome, now, round, nil
+	round := takeOpen(t, number)
+	if round.Outcome, round.Ended = outcome, now; round.InHearing {
+		noteInHearing(t.Hearing, round)
+	}
+	// The choice of a single round goes by the last one, and by those of a hearing only if they count for the commit or against it.
+	overtaken := outcome == api.Round_OUTCOME_LOST && round.Began.GetFleetMs() < t.LastLost.GetBegan().GetFleetMs() && t.LastLost.InHearing
+	if !overtaken && (!round.InHearing || outcome == api.Round_OUTCOME_PASSED || outcome == api.Round_OUTCOME_LOST && round.Companion == "") {
+		t.Last = round
+	}
 	switch {
+	case outcome == api.Round_OUTCOME_LOST && len(round.MoreCompanions) > 0:
 	case outcome == api.Round_OUTCOME_LOST && round.Whole:
 		t.TriedWhole = fleet.TreeID(round.Suspect.Tree)
 	case outcome == api.Round_OUTCOME_LOST && round.Companion != "":
-		t.TriedWith = append(t.TriedWith, round.Companion)
+		t.TriedWith = union(t.TriedWith, []string{round.Companion})
 	case outcome == api.Round_OUTCOME_PASSED:
 		t.Passes, t.PassedInARow, t.LostInARow = t.Passes+1, t.PassedInARow+1, 0
 		if t.Held == nil || t.PassedInARow >= passesToFree || round.MayBeFixed {
@@ -76,9 +88,15 @@ func End(trial *api.Trial, outcome api.Round_Outcome, returnsAt uint64, now *api
 		if round.OnLoneCanary != t.LastLost.GetOnLoneCanary() && len(t.LostOn) < 2 {
 			t.LostOn = nil // Otherwise a second host would count although it had never run the control.
 		}
-		t.LostTwiceUpTo = min(t.LastLost.GetReach(), round.Reach)
+		if twice := min(t.LastLost.GetReach(), round.Reach); overtaken {
+			t.LostTwiceUpTo = max(t.LostTwiceUpTo, twice)
+		} else {
+			t.LostTwiceUpTo = twice
+		}
 		t.Losses, t.LostInARow, t.PassedInARow = t.Losses+1, t.LostInARow+1, 0
-		t.Held, t.LastLost, t.LastFailedOn = cmp.Or(t.Held, now), round, round.Suspect.FailedOn
+		if t.Held, t.LastFailedOn = cmp.Or(t.Held, now), round.Suspect.FailedOn; !overtaken {
+			t.LastLost = round
+		}
 		if !t.OnHosts && round.Suspect.Build != "" {
 			t.OnHosts, t.LostOn = true, nil // It builds by now.
 		}
@@ -88,10 +106,10 @@ func End(trial *api.Trial, outcome api.Round_Outcome, returnsAt uint64, now *api
 	return t, false
 }
 
-// Withdraw returns a trial as it was before its open round, which has shown nothing and is to be begun again on other trees.
-func Withdraw(trial *api.Trial) *api.Trial {
+// Withdraw returns a trial without an open round, which has shown nothing and is to be begun again on other trees.
+func Withdraw(trial *api.Trial, number uint32) *api.Trial {
 	t := copyOf(trial)
-	t.Open = nil
+	takeOpen(t, number)
 	return t
 }
 
@@ -100,10 +118,17 @@ func Withdraw(trial *api.Trial) *api.Trial {
 func Free(trial *api.Trial, overtaken bool, by string, returnsAt uint64, now *api.Stamp) *api.Trial {
 	t := copyOf(trial)
 	t.Held, t.Open, t.LostInARow, t.Freed, t.FreedBy = nil, nil, 0, now, by
+	if t.Hearing != nil {
+		t.Hearing = &api.Hearing{LastNumber: t.Hearing.LastNumber}
+	}
 	if t.Overtaken = 0; overtaken {
 		t.ReturnsAt = returnsAt
 	}
 	return t
+}
+
+func nextNumber(t *api.Trial) uint32 {
+	return max(t.GetLast().GetNumber(), t.GetOpen().GetNumber(), t.GetHearing().GetLastNumber()) + 1
 }
 
 func copyOf(t *api.Trial) *api.Trial { return proto.CloneOf(cmp.Or(t, &api.Trial{})) }
@@ -111,5 +136,5 @@ func copyOf(t *api.Trial) *api.Trial { return proto.CloneOf(cmp.Or(t, &api.Trial
 // Joined reports whether another commit's own trial was at stake in a round.
 func Joined(round *api.Round, other *Entry) bool {
 	inWhole := round.Whole && other.Seq <= round.Reach && !slices.Contains(round.Suspect.Tree.Without, other.Id)
-	return other.OnTrial && (inWhole || round.Companion == other.Id)
+	return other.OnTrial && (inWhole || slices.Contains(Companions(round), other.Id))
 }

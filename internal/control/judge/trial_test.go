@@ -40,7 +40,7 @@ func TestWhichRoundsFreeACommit(t *testing.T) {
 		for _, kind := range rounds {
 			trial.Open = roundOf(sides[kind][0], sides[kind][1])
 			trial.Open.MayBeFixed = kind == 'F'
-			trial, freed = End(trial, Outcome(trial.Open), 1, &api.Stamp{FleetMs: 1})
+			trial, freed = End(trial, 0, Outcome(trial.Open), 1, &api.Stamp{FleetMs: 1})
 		}
 		if freed != (want == "freed") || (trial.Held != nil) != (want == "held") {
 			t.Errorf("after %s the commit is not %s: %v", rounds, want, trial)

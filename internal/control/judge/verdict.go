@@ -35,8 +35,10 @@ func (w *walk) decide(e *Entry) {
 	builtAnew := t.LastLost.GetBuilder() != ""
 	lasting := t.LastLost.GetBegan().GetFleetMs() >= w.revertDueMs(e) && t.LastLost.GetSettings() == w.Settings
 	e.Convicted = e.Named && !e.Fixed && !oneHost && builtAnew && lasting
-	e.Outrun = e.Convicted && e.Out && w.outruns(t)
-	e.AwaitsFix = e.Convicted && (!w.triedUpTo(e, w.lostUpTo(t), w.lastPossibleFix(e)) || w.untriedCompanion(e) != nil || t.Open.GetCompanion() != "")
+	e.hearing = w.hearingOf(e)
+	e.Outrun = e.Out && (e.Convicted && w.outruns(t) || w.outranHearing(e))
+	e.AwaitsFix = e.Convicted && (!w.triedUpTo(e, w.lostUpTo(t), w.lastPossibleFix(e)) || w.untriedCompanion(e) != nil || t.Open.GetCompanion() != "" ||
+		len(t.Hearing.GetOpen()) > 0)
 }
 
 // earlierCommitsLacked returns the earlier commits, still on the branch, without which a commit has last lost. Git does not see
@@ -70,16 +72,35 @@ func (b *Branch) revertDueMs(e *Entry) int64 {
 	return max(e.Trial.GetBegan().GetFleetMs()+b.RevertAfter.Milliseconds(), e.Trial.GetHeld().GetFleetMs())
 }
 
-// inTime counts the commits that had been seen when a revert became due, or at a later thaw.
+// inTime counts the remembered commits that had been seen when a revert became due, or at a later thaw.
 func (b *Branch) inTime(e *Entry) int {
 	due := b.revertDueMs(e)
-	return sort.Search(len(b.Commits), func(i int) bool {
-		return b.Commits[i].Seq > max(e.Seq, b.ThawedSeq) && b.Commits[i].Seen.GetFleetMs() > due
+	return sort.Search(len(b.Remembered), func(i int) bool {
+		return b.Remembered[i].Seq > max(e.Seq, b.ThawedSeq) && b.Remembered[i].Seen.GetFleetMs() > due
 	})
 }
 
+// withLateCommits is inTime, and counts on past the late commits that a revert waits for on any branch.
+func (b *Branch) withLateCommits(e *Entry) int {
+	n := b.inTime(e)
+	for late := 0; late < lateCommits && n < len(b.Remembered); n++ {
+		if !isPassedOver(b.Remembered[n]) {
+			late++
+		}
+	}
+	return n
+}
+
+func isPassedOver(c *api.Commit) bool { return c.Dropped || c.Ignored }
+
 // FixesAfter returns the newest commit that is tried as a held commit's fix whatever it touches. Builders look for later ones.
-func (b *Branch) FixesAfter(e *Entry) string { return b.Commits[b.inTime(e)-1].Id }
+func (b *Branch) FixesAfter(e *Entry) string {
+	n := b.inTime(e)
+	for isPassedOver(b.Remembered[n-1]) {
+		n--
+	}
+	return b.Remembered[n-1].Id
+}
 
 // outruns reports whether the branch moves too fast for a convicted commit's rounds to reach its tip.
 func (w *walk) outruns(t *api.Trial) bool {
@@ -106,30 +127,30 @@ func (e *Entry) AwaitsTip() bool { return e.Out && !e.Outrun }
 // lastPossibleFix returns the newest position that a revert waits for.
 func (w *walk) lastPossibleFix(e *Entry) uint64 {
 	if e.AwaitsTip() {
-		return w.possibleFixAmong(e, len(w.Commits))
+		return w.possibleFixAmong(e, len(w.Remembered))
 	}
-	return w.possibleFixAmong(e, w.inTime(e)+lateCommits)
+	return w.possibleFixAmong(e, w.withLateCommits(e))
 }
 
 // worthARound returns the position that a round must reach to bring a revert nearer. That is not the tip, which on a busy branch has
 // never passed yet, but what was the tip when the last round ended.
 func (w *walk) worthARound(e *Entry) uint64 {
-	n := w.inTime(e) + lateCommits
+	n, all := w.withLateCommits(e), w.Remembered
 	if e.Convicted && e.AwaitsTip() {
-		for n < len(w.Commits) && (w.Commits[n].Seen.GetFleetMs() <= e.Trial.Last.GetEnded().GetFleetMs() || w.Commits[n-1].Seq <= e.Trial.LastLost.Reach) {
+		for n < len(all) && (all[n].Seen.GetFleetMs() <= e.Trial.Last.GetEnded().GetFleetMs() || all[n-1].Seq <= e.Trial.LastLost.Reach || isPassedOver(all[n-1])) {
 			n++
 		}
 	}
 	return w.possibleFixAmong(e, n)
 }
 
-// possibleFixAmong returns the newest position that may be an entry's fix, among the first n commits and those that builders have named.
+// possibleFixAmong returns the newest position that may be an entry's fix, among the first n remembered commits and those that builders have named.
 func (w *walk) possibleFixAmong(e *Entry, n int) uint64 {
-	n = min(n, len(w.Commits))
-	for w.Commits[n-1].Seq > e.Seq && w.undoesOnlyWhatItLacked(e, w.Commits[n-1]) {
+	all := w.Remembered
+	for all[n-1].Seq > e.Seq && (isPassedOver(all[n-1]) || w.undoesOnlyWhatItLacked(e, all[n-1])) {
 		n--
 	}
-	last := w.Commits[n-1].Seq
+	last := all[n-1].Seq
 	for _, id := range e.PossibleFixes {
 		if c := w.Find(id); c != nil && !c.Dropped {
 			last = max(last, min(c.Seq, w.Commits[len(w.Commits)-1].Seq))
@@ -153,10 +174,14 @@ func (w *walk) undoesOnlyWhatItLacked(e *Entry, revert *api.Commit) bool {
 // lostUpTo returns the position up to which no commit is a held one's fix. An outage may have failed one round, so it takes two,
 // unless the service wants its reverts in less than a minute.
 func (w *walk) lostUpTo(t *api.Trial) uint64 {
-	if w.RevertAfter < time.Minute {
-		return t.LastLost.GetReach()
+	reach := t.LastLost.GetReach()
+	if t.LastLost.GetInHearing() {
+		reach = w.reachOf(t.LastLost)
 	}
-	return t.LostTwiceUpTo
+	if w.RevertAfter < time.Minute {
+		return reach
+	}
+	return min(reach, t.LostTwiceUpTo)
 }
 
 // triedUpTo reports whether a commit has been tried with all the others up to a position. If it is left out, that takes rounds which
@@ -181,9 +206,11 @@ func (w *walk) untriedCompanion(e *Entry) *Entry {
 	} else if mayBeADependant(e) || mustLoseAloneAgain(e) {
 		return e
 	}
-	for _, other := range w.line {
+	lastFix := w.lastPossibleFix(e)
+	for _, other := range w.onTrial {
 		switch {
-		case other.Seq <= e.Seq || other.Seq > w.lastPossibleFix(e):
+		case other.Seq <= e.Seq || other.Seq > lastFix:
+		case e.hearing.isLost(e.Trial) && other.Seq <= e.hearing.upTo:
 		case other.Out && other.Trial.GetHeld() != nil && other.HoldOrder == nil && !slices.Contains(e.Trial.TriedWith, other.Id):
 			return other
 		}

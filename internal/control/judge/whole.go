@@ -16,7 +16,7 @@ const maxLeftOutInTurn = 5
 
 // wholeRound returns such a round to take the place of an entry's usual one, or nil if none is called for.
 func (w *walk) wholeRound(e *Entry, usual *api.Round) *api.Round {
-	if !e.Out {
+	if !e.Out || e.Convicted && w.wasHeardInFull(e) {
 		return nil
 	}
 	tree, oldest := w.lastChance(e), slices.IndexFunc(w.line, func(other *Entry) bool { return other.Out && other.OnTrial })
@@ -43,7 +43,7 @@ func (w *walk) lastChance(e *Entry) *api.Tree {
 		return nil
 	}
 	others := w.heldToo(e)
-	if len(others) == 0 {
+	if len(others) == 0 || w.wasHeardInFull(e) {
 		return nil
 	}
 	trees := w.wholeTrees(e)
@@ -59,6 +59,11 @@ func (w *walk) lastChance(e *Entry) *api.Tree {
 		return nil
 	}
 	return trees[next]
+}
+
+// wasHeardInFull reports whether an entry has lost a hearing that had all the commits which its revert waits for, and so its whole rounds.
+func (w *walk) wasHeardInFull(e *Entry) bool {
+	return e.hearing.isLost(e.Trial) && e.hearing.upTo >= w.lastPossibleFix(e)
 }
 
 // lastTried returns the index of the tree with which an entry has last lost a whole round, or -1.

@@ -39,7 +39,9 @@ func whatEndsAHold(svc *state.Service, e *judge.Entry) string {
 		return ""
 	}
 	ends := fmt.Sprintf("\n%s It is tried again, and ships once it passes, or after `fleetwave free %s`.", whoWaits(svc, e), fleet.Short(e.Id))
-	if src := svc.Spec.Source; len(e.MayNeed) > 0 {
+	if src := svc.Spec.Source; e.HeldByWaves() {
+		ends += fmt.Sprintf(" Only waves have shown its fault, so it gets another rollout after %v, or with a commit that needs it. If it is at fault, revert it yourself.", judge.WavePause)
+	} else if len(e.MayNeed) > 0 {
 		ends += fmt.Sprintf(" It was tried without %s, which it may need, so it is neither named as a culprit nor reverted until that ships or is reverted."+
 			" If it is at fault, revert it yourself.", fleet.ShortIDs(e.MayNeed))
 	} else if fleet.RevertsCulprits(src) && !svc.BuildsElsewhere() && e.Revert.GetRefusal() == "" {

@@ -81,7 +81,7 @@ func TestAWaitForATrialIsNotBlamedOnTheStores(t *testing.T) {
 
 	// One builder takes the first round, and is slow. Another builds the later commit.
 	for w.Entry("sound").Build == "" {
-		if _, open := w.Entry("broken").RoundJob(); open {
+		if len(w.Entry("broken").RoundJobs()) > 0 {
 			w.leader.Claim(w.Stamp(), "builder-b")
 		}
 		w.build()

@@ -364,3 +364,76 @@ func TestAProbeIsUploadedAgainstTheReleaseThatIsNearestToIt(t *testing.T) {
 		t.Errorf("its base is %v", f.trees[f.Svc().Build(upload.Build).UploadBase])
 	}
 }
+
+// The first probe's build is given up at its failure. The next three then make that one of many, and it cannot be run again.
+func TestAProbeThatTurnsOutToHaveFailedAmongManyStillMakesASuspect(t *testing.T) {
+	f := newFarm(t, 20)
+	suspected := false
+	f.watch = func() {
+		e := f.Entry("bad1")
+		if onTrial := e != nil && e.OnTrial; suspected && !onTrial {
+			t.Fatalf("it is back in the line, and its trial is %v", e.Trial)
+		} else if onTrial && !suspected {
+			suspected = true
+			f.Svc().Build(e.Probe.Build).Stores = nil
+		}
+	}
+	f.rush(20, nil)
+	f.merge("bad1")
+	f.runFor(time.Second)
+	f.merge("bad2 bad3 bad4 last")
+	f.untilShipped("last")
+	f.wantHeld("bad1 bad2 bad3 bad4")
+}
+
+func TestTreesAreBuiltForEachCommitThatMayHaveFailedASharedProbe(t *testing.T) {
+	f := newFarm(t, 8)
+	var beforeAnyVerdict []*api.ClaimCommitResponse
+	f.watch = func() {
+		if !slices.ContainsFunc(f.Svc().Commits, func(c *api.Commit) bool { return c.Trial.GetLast() != nil }) {
+			beforeAnyVerdict = f.begun
+		}
+	}
+	f.rush(40, map[int]string{22: "bad"})
+	f.runUntil("its hold", func() bool { return f.Svc().CommitByID("bad").Trial.GetHeld() != nil })
+	var cleared []string
+	for _, c := range f.Svc().Commits {
+		if c.Trial != nil && c.Id != "bad" {
+			cleared = append(cleared, c.Id)
+		}
+	}
+	if len(cleared) == 0 {
+		t.Fatalf("its probes are %v, and no other commit is a suspect", f.probesOf("bad"))
+	}
+	if !slices.ContainsFunc(beforeAnyVerdict, func(job *api.ClaimCommitResponse) bool {
+		return job.Control == "" && slices.Equal(job.Tree.Without, []string{"bad"}) && f.Svc().CommitByID(job.Tree.Commit).Seq > f.Svc().CommitByID(cleared[len(cleared)-1]).Seq
+	}) {
+		t.Errorf("no tree that lacks only it was begun before %v had been cleared", cleared)
+	}
+}
+
+func TestABuildThatFailsInItsFirstRoundIsRepeatedOnAnotherBuilderMeanwhile(t *testing.T) {
+	// The commit fails its probe, and then so many of the two builds in its round.
+	for failures, held := range map[int]string{1: "", 2: "broken"} {
+		t.Run(fmt.Sprint(failures), func(t *testing.T) {
+			f := newFarm(t, 20)
+			left := failures
+			f.failsToBuild = func(t tree) bool {
+				if t[len(t)-1] != "broken" || f.Svc().CommitByID("broken").Trial == nil {
+					return t.has("broken")
+				}
+				left--
+				return left >= 0
+			}
+			f.rush(24, map[int]string{22: "broken"})
+			f.runUntil("its round", func() bool { return f.Svc().CommitByID("broken").Trial.GetLast() != nil })
+			f.wantHeld(held)
+			round := f.Svc().CommitByID("broken").Trial.Last
+			if took := fleet.Millis(round.Ended.FleetMs - round.Began.FleetMs); took > slowBuild*5/4 || round.Repeat == nil {
+				t.Errorf("it took %v: %v", took, round)
+			} else if held != "" && slices.Contains(round.Repeat.FailedOn, round.Builder) {
+				t.Errorf("one builder has made all of %v", round)
+			}
+		})
+	}
+}

@@ -23,7 +23,7 @@ func TestAFailureThatIsReportedTwiceCountsOnce(t *testing.T) {
 	l.Must(failedAttempt("c1", 1))
 	l.Must(failedAttempt("c1", 1))
 	l.Must(&api.Command{Kind: &api.Command_BeginRound{BeginRound: &api.BeginRound{Commit: "c1"}}})
-	job, _ := l.Entry("c1").RoundJob()
+	job := l.Entry("c1").RoundJobs()[0]
 	round := failedAttempt("c1", 2)
 	round.GetFinishCommit().Job = job.ID()
 	l.Must(round)

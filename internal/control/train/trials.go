@@ -42,9 +42,19 @@ func (k *Canaries) dueRound(svc *state.Service) *api.BeginRound {
 func (k *Canaries) trialOf(svc *state.Service, job judge.Job, available []*canaryGroup) (groups []*canaryGroup, start *api.StartCanaryRound) {
 	sides := sidesToRun(job.Round)
 	notReady := func(side *api.StartCanaryRound_Side) bool { return svc.Build(side.Build).GetReady() == nil }
-	isRunning := func(run *api.CanaryRun) bool { return run.Trial == job.Id }
+	// A commit's own rounds run one after another, so that each can be dealt its hosts by what the last has shown.
+	isOwn := func(round *api.Round) bool { return round != nil && (!round.InHearing || round.Companion == "") }
+	isRunning := func(run *api.CanaryRun) bool {
+		return run.Trial == job.Id && (run.Round == job.Round.Number || isOwn(job.Round) && isOwn(svc.OpenRound(run)) || svc.OpenRound(run) == nil)
+	}
+	if ended := fleet.Millis(job.Trial.LastLost.GetEnded().GetFleetMs()); job.Round.InHearing && isOwn(job.Round) && job.Trial.LastLost.GetInHearing() {
+		if due := ended + judge.PauseBetweenRounds(job.Trial, ended); k.Now() < due {
+			k.WakeAt(svc.Name(), due)
+			return nil, nil
+		}
+	}
 	eligible := k.trusted()
-	if job.Round.Built == nil || eligible.IsEmpty() || slices.ContainsFunc(sides, notReady) || slices.ContainsFunc(svc.CurrentCanaryRuns(), isRunning) {
+	if job.Round.Built == nil || len(sides) == 0 || eligible.IsEmpty() || slices.ContainsFunc(sides, notReady) || slices.ContainsFunc(svc.CurrentCanaryRuns(), isRunning) {
 		return nil, nil
 	}
 	if fleet.Count(eligible) < len(sides) {
@@ -61,7 +71,7 @@ func (k *Canaries) trialOf(svc *state.Service, job judge.Job, available []*canar
 	candidates := slices.DeleteFunc(slices.Clone(k.groups), func(g *canaryGroup) bool { return g.Borrowed || !g.hosts.Intersects(eligible) })
 	// After one loss the control must run where the suspect has failed, or two sick hosts could have it named.
 	retried := roaring.New()
-	if job.Trial.LostInARow == 1 {
+	if job.Trial.LostInARow == 1 && isOwn(job.Round) {
 		retried = roaring.And(eligible, k.State.HostsNamed(job.Trial.LastFailedOn))
 	}
 	slices.SortStableFunc(candidates, func(a, b *canaryGroup) int {
@@ -103,7 +113,10 @@ func (k *Canaries) trialOf(svc *state.Service, job judge.Job, available []*canar
 	for i, share := range shares {
 		sides[len(sides)-1-i].Hosts = fleet.EncodeHosts(share)
 	}
-	return groups, &api.StartCanaryRound{Trial: job.Id, Sides: sides}
+	if start = (&api.StartCanaryRound{Trial: job.Id, Sides: sides}); job.Round.InHearing {
+		start.Round = job.Round.Number
+	}
+	return groups, start
 }
 
 // extendTo gives the suspect's share, which is the last, one of some hosts. If that takes the control's only host, the control is left
@@ -158,9 +171,12 @@ func (k *Canaries) verdictDue(svc *state.Service, e *judge.Entry) (at time.Durat
 		}
 		i := slices.IndexFunc(k.rounds, func(round *rollout.Round) bool { return round.Sides[0].Run.Trial == id })
 		if open := suspect.Trial.GetOpen(); i < 0 && open != nil && !open.OnHosts && svc.Described().Slow {
-			// Its builder tries the suspect's side twice. One that is much later than that has some trouble.
+			// Its builder tries the suspect's side twice, unless another does. One that is much later than that has some trouble.
 			build := svc.UsualBuildTime()
-			due := fleet.Millis(open.Began.FleetMs) + 2*build
+			due := fleet.Millis(open.Began.FleetMs) + build
+			if open.Repeat == nil {
+				due += build
+			}
 			if k.Now() > due+build/10 {
 				return 0, false
 			}

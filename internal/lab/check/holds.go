@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -179,11 +180,17 @@ func (r *record) isControl(m merge, suspect, control string) bool {
 }
 
 // controlsOf returns the starts on canaries of the controls for a suspect's start, that began beside it and became ready.
-func (r *record) controlsOf(m merge, s start, by moment) []start {
-	programs := slices.DeleteFunc(sortedKeys(r.programs), func(id string) bool { return !r.isControl(m, s.Program, id) })
-	return slices.DeleteFunc(r.startsOf(m.Service, programs, by), func(c start) bool {
-		return c.ready == never || max(c.started-s.started, s.started-c.started) > together
-	})
+func (r *record) controlsOf(m merge, s start, by moment) (controls []start) {
+	for _, h := range r.canariesOf(m.Service) {
+		for _, p := range h.processes {
+			beside := p.forked <= by && p.ready != never && max(p.started-s.started, s.started-p.started) <= together
+			if beside && r.programs[p.Program] != nil && r.isControl(m, s.Program, p.Program) {
+				controls = append(controls, start{p, h})
+			}
+		}
+	}
+	slices.SortFunc(controls, func(a, b start) int { return cmp.Compare(a.started, b.started) })
+	return controls
 }
 
 // shipsAroundItsFault reports whether a commit is on top of a fault that is sure to be found and left out, and does not need it.

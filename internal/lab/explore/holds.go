@@ -24,7 +24,8 @@ func (c *checker) noteRound(suspect *commit, p pair) {
 
 func (c *checker) wasNeverReverted(change *commit) bool { return !c.wasReverted(change) }
 
-// noteHeld requires that a commit which is shown to have lost a round has failed in one, beside a control that builds.
+// noteHeld requires that a commit which is shown to have lost a round has failed in one, beside a control that builds. The round may be
+// a rollout that a verdict has ended, after the parent's had succeeded.
 func (c *checker) noteHeld(held *commit) {
 	if held.heldAt != 0 {
 		return
@@ -35,6 +36,14 @@ func (c *checker) noteHeld(held *commit) {
 		c.w.counts[WrongHolds]++
 	}
 	failed := func(a *attempt) bool { return a.failedAt > 0 || a.lostItsHost }
+	lostInWaves := func(p pair) bool {
+		return c.verdictOn(p.suspect) != nil && p.parent != nil && slices.ContainsFunc(c.w.service().Rollouts, func(r *api.Rollout) bool {
+			return r.Release.Build == p.parent.id && r.Ending.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED
+		})
+	}
+	if c.w.service().CommitByID(held.id).GetTrial().GetLostInWaves() && slices.ContainsFunc(c.w.source.pairsOf(held), lostInWaves) {
+		return
+	}
 	if !slices.ContainsFunc(held.rounds, func(p pair) bool {
 		return (slices.ContainsFunc(slices.Concat(p.suspect.compiles, p.suspect.starts), failed) || !p.suspect.sound()) && !p.parent.failsToCompile()
 	}) {

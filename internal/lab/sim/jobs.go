@@ -11,7 +11,7 @@ import (
 )
 
 // This file spends a builder's time as package builder does. Each run of the build command takes one of the builder's slots, so a
-// round takes two, and a side that fails beside a success is built again alone.
+// round takes two, and a side that fails beside a success is built again alone, unless another builder does that.
 
 const buildFailure = "exit status 1"
 
@@ -86,7 +86,7 @@ func (b *builder) makeBoth(job *world.Job, own, control *side, then func()) {
 	ended := func() {
 		switch left--; {
 		case left > 0:
-		case own.failed == control.failed:
+		case own.failed == control.failed, own.failed && job.RepeatedElsewhere:
 			then()
 		case own.failed:
 			b.make(job, own, then)

@@ -51,6 +51,8 @@ type Job struct {
 	// PublishControl means that the trial is on hosts, which need the control's build too. ControlWithout is what that leaves out.
 	PublishControl bool
 	ControlWithout []string
+	// RepeatedElsewhere means that the builder need not repeat the tree if it fails beside the control.
+	RepeatedElsewhere bool
 	// Over is set once the job has ended, or the leader has taken the claim away.
 	Over bool
 	// OnEnd, if set, is called then.
@@ -166,6 +168,7 @@ func (b *builderNode) newJob(claim *api.ClaimCommitResponse) *Job {
 	job := &Job{
 		ID: claim.Job, Service: claim.Service.Name, Commit: claim.Commit.Id, Tip: claim.Tree.Commit, Without: claim.Tree.Without,
 		Attempt: claim.Commit.Rebuilds + 1, Control: claim.Control, PublishControl: claim.PublishControl, builder: b,
+		RepeatedElsewhere: claim.RepeatedElsewhere,
 	}
 	for _, change := range claim.ControlLeaveOut {
 		job.ControlWithout = append(job.ControlWithout, change.Commit)

@@ -226,10 +226,7 @@ func (l *Log) Finish(builder string, done *api.FinishCommitRequest) {
 		l.Must(&api.Command{Kind: &api.Command_BeginRound{BeginRound: &api.BeginRound{Commit: e.Id}}})
 		e = l.Entry(done.Commit)
 	}
-	job, inRound := e.RoundJob()
-	if !inRound {
-		job = cmp.Or(e, &judge.Entry{Commit: l.Svc().CommitByID(done.Commit)}).Job()
-	}
+	job := append(e.RoundJobs(), cmp.Or(e, &judge.Entry{Commit: l.Svc().CommitByID(done.Commit)}).Job())[0]
 	l.FinishJob(builder, l.Svc().BuildJob(job), done)
 }
 
