@@ -3124,7 +3124,9 @@ type StartCanaryRound struct {
 	state protoimpl.MessageState   `protogen:"open.v1"`
 	Sides []*StartCanaryRound_Side `protobuf:"bytes,1,rep,name=sides,proto3" json:"sides,omitempty"`
 	// The commit whose open round these runs are for.
-	Trial         string `protobuf:"bytes,520,opt,name=trial,proto3" json:"trial,omitempty"`
+	Trial string `protobuf:"bytes,520,opt,name=trial,proto3" json:"trial,omitempty"`
+	// The number of that round, if it belongs to a hearing.
+	Round         uint32 `protobuf:"varint,10100,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3171,6 +3173,13 @@ func (x *StartCanaryRound) GetTrial() string {
 		return x.Trial
 	}
 	return ""
+}
+
+func (x *StartCanaryRound) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
 }
 
 type EndCanaryRound struct {
@@ -6988,10 +6997,11 @@ const file_log_proto_rawDesc = "" +
 	"\tgives_way\x18\x02 \x01(\bR\bgivesWay\"L\n" +
 	"\rGroupCanaries\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\fR\x06groups\x12#\n" +
-	"\rborrowed_host\x18\x02 \x01(\rR\fborrowedHost\"\xcb\x01\n" +
+	"\rborrowed_host\x18\x02 \x01(\rR\fborrowedHost\"\xe2\x01\n" +
 	"\x10StartCanaryRound\x129\n" +
 	"\x05sides\x18\x01 \x03(\v2#.fleetwave.v1.StartCanaryRound.SideR\x05sides\x12\x15\n" +
-	"\x05trial\x18\x88\x04 \x01(\tR\x05trial\x1ae\n" +
+	"\x05trial\x18\x88\x04 \x01(\tR\x05trial\x12\x15\n" +
+	"\x05round\x18\xf4N \x01(\rR\x05round\x1ae\n" +
 	"\x04Side\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12\x14\n" +
