@@ -81,13 +81,15 @@ func TestBuildsThatGetInEachOthersWayConvictNobody(t *testing.T) {
 
 func TestAFailedSuspectIsBuiltAgainUnlessAnotherBuilderDoesThat(t *testing.T) {
 	for elsewhere, want := range map[bool]int{false: 2, true: 1} {
-		w, count := newRevertWorld(t), filepath.Join(t.TempDir(), "count")
-		control, suspect := w.change("build", "echo fine > out"), w.change("build", "echo >> "+count+"; false")
-		job := &api.ClaimCommitResponse{Service: w.service, Commit: &api.Commit{Id: suspect}, Control: control, RepeatedElsewhere: elsewhere}
-		result, err := w.builder(Config{Jobs: 2}).runClaim(t.Context(), job)
-		if lines, _ := os.ReadFile(count); err != nil || result.Failure == "" || result.ControlFailure != "" || len(lines) != want {
-			t.Errorf("it was built %d times, and not %d. The result is %v, and the error %v", len(lines), want, result, err)
-		}
+		t.Run(fmt.Sprint(elsewhere), func(t *testing.T) {
+			w, count := newRevertWorld(t), filepath.Join(t.TempDir(), "count")
+			control, suspect := w.change("build", "echo fine > out"), w.change("build", "echo >> "+count+"; false")
+			job := &api.ClaimCommitResponse{Service: w.service, Commit: &api.Commit{Id: suspect}, Control: control, RepeatedElsewhere: elsewhere}
+			result, err := w.builder(Config{Jobs: 2}).runClaim(t.Context(), job)
+			if lines, _ := os.ReadFile(count); err != nil || result.Failure == "" || result.ControlFailure != "" || len(lines) != want {
+				t.Errorf("it was built %d times, and not %d. The result is %v, and the error %v", len(lines), want, result, err)
+			}
+		})
 	}
 }
 

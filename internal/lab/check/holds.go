@@ -37,11 +37,12 @@ func (r *record) releasesLackOnlyWhatTheyMay() {
 
 // checkHold requires that a commit which a rollout leaves out had lost a round by then, and is bad or came to harm.
 func (r *record) checkHold(o *rollout, m merge, lacked func(id string) bool) {
-	var lost, ordered bool
+	var lost, inWaves, ordered bool
 	for _, c := range r.commits {
 		// A change that has landed again is held as the commit that brought it back.
 		if i := r.position(c.Id); c.Id == m.Commit || i >= 0 && slices.Contains(r.merges[i].Restores, m.Commit) {
 			lost = lost || hadLostBy(c.Trial, o.Accepted)
+			inWaves = inWaves || c.Trial.GetLostInWaves()
 			ordered = ordered || c.HoldOrder != nil
 			if c.Id != m.Commit && c.Hold != nil && (r.merges[i].Position == 0 || lacked(c.Id)) {
 				return // That commit is judged, if it is one of the scenario's.
@@ -54,6 +55,7 @@ func (r *record) checkHold(o *rollout, m merge, lacked func(id string) bool) {
 		r.violation("P9", "rollout %s leaves out %v, although its service lets no commit be held", o.Id, m)
 	case !lost && !r.unheardBefore(o):
 		r.violation("P9", "rollout %s leaves out %v, which had lost no round and needs no commit that it lacks", o.Id, m)
+	case !m.Bad && inWaves && r.pardon(fmt.Sprint(m, " was wrongly held"), r.excuseLikelyCulprit(m, o.seen)):
 	case !m.Bad && !m.HidesNeedOfAFault && !r.pardon(fmt.Sprint(m, " was wrongly held"), r.excuseHold(m, o.seen)):
 		r.violation("P9", "%v brought in no fault and came to no harm, and rollout %s leaves it out", m, o.Id)
 	}
