@@ -72,3 +72,12 @@ func TestOneOutageInAWaveHasNobodyHeld(t *testing.T) {
 		t.Errorf("its trial is %v", w.Svc().CommitByID("a").Trial)
 	}
 }
+
+func TestASoundCommitDoesNotWaitForTheFixOfAFaultThatOnlyWavesShow(t *testing.T) {
+	w := newWorld(t)
+	w.failsOn = func(h *host, t tree) bool { return t.hasBad() && !w.isCanary(h) }
+	w.merge("bad")
+	w.runUntil("its bar", func() bool { return len(w.Svc().Bars) > 0 })
+	w.merge("sound")
+	w.wantLive("sound", 30*time.Minute)
+}
