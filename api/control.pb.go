@@ -9718,6 +9718,8 @@ type ClaimCommitResponse struct {
 	Job string `protobuf:"bytes,521,opt,name=job,proto3" json:"job,omitempty"`
 	// The builds must not use the cache that builders share, since a wrong entry there would fail a sound commit on every builder.
 	WithoutSharedCache bool `protobuf:"varint,9500,opt,name=without_shared_cache,json=withoutSharedCache,proto3" json:"without_shared_cache,omitempty"`
+	// Another builder is building the tree alone. So if it fails beside the control, this one need not repeat it.
+	RepeatedElsewhere bool `protobuf:"varint,10100,opt,name=repeated_elsewhere,json=repeatedElsewhere,proto3" json:"repeated_elsewhere,omitempty"`
 	// The builder's read_list that this leader knows. It is set even if there was nothing to do.
 	ReadList      uint64 `protobuf:"fixed64,10200,opt,name=read_list,json=readList,proto3" json:"read_list,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -9821,6 +9823,13 @@ func (x *ClaimCommitResponse) GetJob() string {
 func (x *ClaimCommitResponse) GetWithoutSharedCache() bool {
 	if x != nil {
 		return x.WithoutSharedCache
+	}
+	return false
+}
+
+func (x *ClaimCommitResponse) GetRepeatedElsewhere() bool {
+	if x != nil {
+		return x.RepeatedElsewhere
 	}
 	return false
 }
@@ -11416,7 +11425,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x1d\n" +
 	"\n" +
-	"backoff_ms\x18\x04 \x01(\x03R\tbackoffMs\"\xe4\x03\n" +
+	"backoff_ms\x18\x04 \x01(\x03R\tbackoffMs\"\x94\x04\n" +
 	"\x13ClaimCommitResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12,\n" +
 	"\x06commit\x18\x02 \x01(\v2\x14.fleetwave.v1.CommitR\x06commit\x12)\n" +
@@ -11427,7 +11436,8 @@ const file_control_proto_rawDesc = "" +
 	"\x11control_leave_out\x18\x17 \x03(\v2\x14.fleetwave.v1.ChangeR\x0fcontrolLeaveOut\x12'\n" +
 	"\x04tree\x18\x88\x04 \x01(\v2\x12.fleetwave.v1.TreeR\x04tree\x12\x11\n" +
 	"\x03job\x18\x89\x04 \x01(\tR\x03job\x121\n" +
-	"\x14without_shared_cache\x18\x9cJ \x01(\bR\x12withoutSharedCache\x12\x1c\n" +
+	"\x14without_shared_cache\x18\x9cJ \x01(\bR\x12withoutSharedCache\x12.\n" +
+	"\x12repeated_elsewhere\x18\xf4N \x01(\bR\x11repeatedElsewhere\x12\x1c\n" +
 	"\tread_list\x18\xd8O \x01(\x06R\breadList\"8\n" +
 	"\x06Change\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x16\n" +

@@ -915,7 +915,7 @@ func (x Round_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Round_Outcome.Descriptor instead.
 func (Round_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{56, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{57, 0}
 }
 
 type Hold_Reason int32
@@ -976,7 +976,7 @@ func (x Hold_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Hold_Reason.Descriptor instead.
 func (Hold_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{57, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{58, 0}
 }
 
 // Why a commit is not left out, so that the train waits for it.
@@ -1042,7 +1042,7 @@ func (x Hold_Guard) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Hold_Guard.Descriptor instead.
 func (Hold_Guard) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{57, 1}
+	return file_fleet_proto_rawDescGZIP(), []int{58, 1}
 }
 
 // A message under the fleet's signature. The signature covers the message's type too.
@@ -7461,7 +7461,10 @@ type Trial struct {
 	// The length of its rounds' bakes, if its fault outlasts the usual one.
 	LongBakeMs int64 `protobuf:"varint,6300,opt,name=long_bake_ms,json=longBakeMs,proto3" json:"long_bake_ms,omitempty"`
 	// How many of its rounds have begun only because later commits had yet to be tried as its fix.
-	Overtaken     uint32 `protobuf:"varint,8600,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
+	Overtaken uint32   `protobuf:"varint,8600,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
+	Hearing   *Hearing `protobuf:"bytes,10100,opt,name=hearing,proto3" json:"hearing,omitempty"`
+	// It has lost in the wave of a rollout, although it had passed on canaries.
+	LostInWaves   bool `protobuf:"varint,10101,opt,name=lost_in_waves,json=lostInWaves,proto3" json:"lost_in_waves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7643,6 +7646,109 @@ func (x *Trial) GetOvertaken() uint32 {
 	return 0
 }
 
+func (x *Trial) GetHearing() *Hearing {
+	if x != nil {
+		return x.Hearing
+	}
+	return nil
+}
+
+func (x *Trial) GetLostInWaves() bool {
+	if x != nil {
+		return x.LostInWaves
+	}
+	return false
+}
+
+// The rounds that a revert waits for, where builds are slow and those are made side by side.
+type Hearing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Open  []*Round               `protobuf:"bytes,1,rep,name=open,proto3" json:"open,omitempty"`
+	// Those that have been lost. Only what says which trees they tried is kept.
+	Lost []*Round `protobuf:"bytes,2,rep,name=lost,proto3" json:"lost,omitempty"`
+	// The number of the latest to begin.
+	LastNumber uint32 `protobuf:"varint,3,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
+	// How often rounds have been void, and when that last was. Those that were open together count once.
+	Setbacks    uint32 `protobuf:"varint,4,opt,name=setbacks,proto3" json:"setbacks,omitempty"`
+	LastSetback *Stamp `protobuf:"bytes,5,opt,name=last_setback,json=lastSetback,proto3" json:"last_setback,omitempty"`
+	// The position that the latest round to begin was meant to reach.
+	UpTo          uint64 `protobuf:"varint,6,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hearing) Reset() {
+	*x = Hearing{}
+	mi := &file_fleet_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hearing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hearing) ProtoMessage() {}
+
+func (x *Hearing) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hearing.ProtoReflect.Descriptor instead.
+func (*Hearing) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *Hearing) GetOpen() []*Round {
+	if x != nil {
+		return x.Open
+	}
+	return nil
+}
+
+func (x *Hearing) GetLost() []*Round {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+func (x *Hearing) GetLastNumber() uint32 {
+	if x != nil {
+		return x.LastNumber
+	}
+	return 0
+}
+
+func (x *Hearing) GetSetbacks() uint32 {
+	if x != nil {
+		return x.Setbacks
+	}
+	return 0
+}
+
+func (x *Hearing) GetLastSetback() *Stamp {
+	if x != nil {
+		return x.LastSetback
+	}
+	return nil
+}
+
+func (x *Hearing) GetUpTo() uint64 {
+	if x != nil {
+		return x.UpTo
+	}
+	return 0
+}
+
 // A Round compares two trees that are both built anew: one with the commit that is on trial, and a control without it.
 type Round struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -7674,14 +7780,19 @@ type Round struct {
 	// The builds are to be run on canaries. Otherwise it is enough that they can be made.
 	OnHosts bool `protobuf:"varint,16,opt,name=on_hosts,json=onHosts,proto3" json:"on_hosts,omitempty"`
 	// It was lost on a canary that took both sides in turn.
-	OnLoneCanary  bool `protobuf:"varint,17,opt,name=on_lone_canary,json=onLoneCanary,proto3" json:"on_lone_canary,omitempty"`
+	OnLoneCanary bool `protobuf:"varint,17,opt,name=on_lone_canary,json=onLoneCanary,proto3" json:"on_lone_canary,omitempty"`
+	// It belongs to the trial's hearing. Such a round may have more than one companion.
+	InHearing      bool     `protobuf:"varint,10100,opt,name=in_hearing,json=inHearing,proto3" json:"in_hearing,omitempty"`
+	MoreCompanions []string `protobuf:"bytes,10101,rep,name=more_companions,json=moreCompanions,proto3" json:"more_companions,omitempty"`
+	// If set, another builder builds the suspect's tree at the same time, so that the round's own need not repeat it if it fails.
+	Repeat        *Round_Side `protobuf:"bytes,10102,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_fleet_proto_msgTypes[56]
+	mi := &file_fleet_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7693,7 +7804,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[56]
+	mi := &file_fleet_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7706,7 +7817,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{56}
+	return file_fleet_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Round) GetNumber() uint32 {
@@ -7828,6 +7939,27 @@ func (x *Round) GetOnLoneCanary() bool {
 	return false
 }
 
+func (x *Round) GetInHearing() bool {
+	if x != nil {
+		return x.InHearing
+	}
+	return false
+}
+
+func (x *Round) GetMoreCompanions() []string {
+	if x != nil {
+		return x.MoreCompanions
+	}
+	return nil
+}
+
+func (x *Round) GetRepeat() *Round_Side {
+	if x != nil {
+		return x.Repeat
+	}
+	return nil
+}
+
 // A Hold says why a commit is not shipping.
 type Hold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -7840,7 +7972,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_fleet_proto_msgTypes[57]
+	mi := &file_fleet_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7852,7 +7984,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[57]
+	mi := &file_fleet_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7865,7 +7997,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{57}
+	return file_fleet_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Hold) GetReason() Hold_Reason {
@@ -7902,7 +8034,7 @@ type HoldOrder struct {
 
 func (x *HoldOrder) Reset() {
 	*x = HoldOrder{}
-	mi := &file_fleet_proto_msgTypes[58]
+	mi := &file_fleet_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7914,7 +8046,7 @@ func (x *HoldOrder) String() string {
 func (*HoldOrder) ProtoMessage() {}
 
 func (x *HoldOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[58]
+	mi := &file_fleet_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7927,7 +8059,7 @@ func (x *HoldOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldOrder.ProtoReflect.Descriptor instead.
 func (*HoldOrder) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{58}
+	return file_fleet_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *HoldOrder) GetBy() string {
@@ -7978,7 +8110,7 @@ type Round_Side struct {
 
 func (x *Round_Side) Reset() {
 	*x = Round_Side{}
-	mi := &file_fleet_proto_msgTypes[74]
+	mi := &file_fleet_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7990,7 +8122,7 @@ func (x *Round_Side) String() string {
 func (*Round_Side) ProtoMessage() {}
 
 func (x *Round_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[74]
+	mi := &file_fleet_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8003,7 +8135,7 @@ func (x *Round_Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round_Side.ProtoReflect.Descriptor instead.
 func (*Round_Side) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{56, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{57, 0}
 }
 
 func (x *Round_Side) GetTree() *Tree {
@@ -8822,7 +8954,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05state\x18\xfcC \x01(\v2\x19.fleetwave.v1.CommitStateR\x05state\"8\n" +
 	"\x04Tree\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x18\n" +
-	"\awithout\x18\x02 \x03(\tR\awithout\"\xdd\x05\n" +
+	"\awithout\x18\x02 \x03(\tR\awithout\"\xb4\x06\n" +
 	"\x05Trial\x12)\n" +
 	"\x05began\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x05began\x12\x19\n" +
 	"\bon_hosts\x18\x02 \x01(\bR\aonHosts\x12\x18\n" +
@@ -8850,7 +8982,17 @@ const file_fleet_proto_rawDesc = "" +
 	"\x10lost_twice_up_to\x18( \x01(\x04R\rlostTwiceUpTo\x12!\n" +
 	"\flong_bake_ms\x18\x9c1 \x01(\x03R\n" +
 	"longBakeMs\x12\x1d\n" +
-	"\tovertaken\x18\x98C \x01(\rR\tovertaken\"\xcb\a\n" +
+	"\tovertaken\x18\x98C \x01(\rR\tovertaken\x120\n" +
+	"\ahearing\x18\xf4N \x01(\v2\x15.fleetwave.v1.HearingR\ahearing\x12#\n" +
+	"\rlost_in_waves\x18\xf5N \x01(\bR\vlostInWaves\"\xe5\x01\n" +
+	"\aHearing\x12'\n" +
+	"\x04open\x18\x01 \x03(\v2\x13.fleetwave.v1.RoundR\x04open\x12'\n" +
+	"\x04lost\x18\x02 \x03(\v2\x13.fleetwave.v1.RoundR\x04lost\x12\x1f\n" +
+	"\vlast_number\x18\x03 \x01(\rR\n" +
+	"lastNumber\x12\x1a\n" +
+	"\bsetbacks\x18\x04 \x01(\rR\bsetbacks\x126\n" +
+	"\flast_setback\x18\x05 \x01(\v2\x13.fleetwave.v1.StampR\vlastSetback\x12\x13\n" +
+	"\x05up_to\x18\x06 \x01(\x04R\x04upTo\"\xc8\b\n" +
 	"\x05Round\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x122\n" +
 	"\asuspect\x18\x02 \x01(\v2\x18.fleetwave.v1.Round.SideR\asuspect\x122\n" +
@@ -8872,7 +9014,11 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05reach\x18\x0e \x01(\x04R\x05reach\x12\x14\n" +
 	"\x05whole\x18\x0f \x01(\bR\x05whole\x12\x19\n" +
 	"\bon_hosts\x18\x10 \x01(\bR\aonHosts\x12$\n" +
-	"\x0eon_lone_canary\x18\x11 \x01(\bR\fonLoneCanary\x1a\x96\x02\n" +
+	"\x0eon_lone_canary\x18\x11 \x01(\bR\fonLoneCanary\x12\x1e\n" +
+	"\n" +
+	"in_hearing\x18\xf4N \x01(\bR\tinHearing\x12(\n" +
+	"\x0fmore_companions\x18\xf5N \x03(\tR\x0emoreCompanions\x121\n" +
+	"\x06repeat\x18\xf6N \x01(\v2\x18.fleetwave.v1.Round.SideR\x06repeat\x1a\x96\x02\n" +
 	"\x04Side\x12&\n" +
 	"\x04tree\x18\x01 \x01(\v2\x12.fleetwave.v1.TreeR\x04tree\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12\x1d\n" +
@@ -8957,7 +9103,7 @@ func file_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 18)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),               // 0: fleetwave.v1.Role
 	(Outcome)(0),            // 1: fleetwave.v1.Outcome
@@ -9033,46 +9179,47 @@ var file_fleet_proto_goTypes = []any{
 	(*Commit)(nil),          // 71: fleetwave.v1.Commit
 	(*Tree)(nil),            // 72: fleetwave.v1.Tree
 	(*Trial)(nil),           // 73: fleetwave.v1.Trial
-	(*Round)(nil),           // 74: fleetwave.v1.Round
-	(*Hold)(nil),            // 75: fleetwave.v1.Hold
-	(*HoldOrder)(nil),       // 76: fleetwave.v1.HoldOrder
-	nil,                     // 77: fleetwave.v1.Node.LabelsEntry
-	nil,                     // 78: fleetwave.v1.Scope.ServicesEntry
-	nil,                     // 79: fleetwave.v1.Run.EnvEntry
-	nil,                     // 80: fleetwave.v1.Run.SecretsEntry
-	nil,                     // 81: fleetwave.v1.Run.ReadsEntry
-	nil,                     // 82: fleetwave.v1.Run.PortsEntry
-	nil,                     // 83: fleetwave.v1.Override.EnvEntry
-	nil,                     // 84: fleetwave.v1.Override.SecretsEntry
-	nil,                     // 85: fleetwave.v1.Health.HeadersEntry
-	nil,                     // 86: fleetwave.v1.Selector.LabelsEntry
-	nil,                     // 87: fleetwave.v1.Policy.MaxUnavailablePerEntry
-	nil,                     // 88: fleetwave.v1.Policy.MinHealthyEntry
-	nil,                     // 89: fleetwave.v1.Comparison.HeadersEntry
-	nil,                     // 90: fleetwave.v1.Comparison.HeaderSecretsEntry
-	nil,                     // 91: fleetwave.v1.Goal.UnchangedSinceEntry
-	(*Round_Side)(nil),      // 92: fleetwave.v1.Round.Side
-	(*HostDrain)(nil),       // 93: fleetwave.v1.HostDrain
-	(*Family)(nil),          // 94: fleetwave.v1.Family
-	(*TryPolicy)(nil),       // 95: fleetwave.v1.TryPolicy
-	(*Advertise)(nil),       // 96: fleetwave.v1.Advertise
-	(*SingleRun)(nil),       // 97: fleetwave.v1.SingleRun
-	(*Deferral)(nil),        // 98: fleetwave.v1.Deferral
-	(*Tryout)(nil),          // 99: fleetwave.v1.Tryout
-	(*Awaited)(nil),         // 100: fleetwave.v1.Awaited
-	(*Waiver)(nil),          // 101: fleetwave.v1.Waiver
-	(*CommitState)(nil),     // 102: fleetwave.v1.CommitState
-	(*Read)(nil),            // 103: fleetwave.v1.Read
+	(*Hearing)(nil),         // 74: fleetwave.v1.Hearing
+	(*Round)(nil),           // 75: fleetwave.v1.Round
+	(*Hold)(nil),            // 76: fleetwave.v1.Hold
+	(*HoldOrder)(nil),       // 77: fleetwave.v1.HoldOrder
+	nil,                     // 78: fleetwave.v1.Node.LabelsEntry
+	nil,                     // 79: fleetwave.v1.Scope.ServicesEntry
+	nil,                     // 80: fleetwave.v1.Run.EnvEntry
+	nil,                     // 81: fleetwave.v1.Run.SecretsEntry
+	nil,                     // 82: fleetwave.v1.Run.ReadsEntry
+	nil,                     // 83: fleetwave.v1.Run.PortsEntry
+	nil,                     // 84: fleetwave.v1.Override.EnvEntry
+	nil,                     // 85: fleetwave.v1.Override.SecretsEntry
+	nil,                     // 86: fleetwave.v1.Health.HeadersEntry
+	nil,                     // 87: fleetwave.v1.Selector.LabelsEntry
+	nil,                     // 88: fleetwave.v1.Policy.MaxUnavailablePerEntry
+	nil,                     // 89: fleetwave.v1.Policy.MinHealthyEntry
+	nil,                     // 90: fleetwave.v1.Comparison.HeadersEntry
+	nil,                     // 91: fleetwave.v1.Comparison.HeaderSecretsEntry
+	nil,                     // 92: fleetwave.v1.Goal.UnchangedSinceEntry
+	(*Round_Side)(nil),      // 93: fleetwave.v1.Round.Side
+	(*HostDrain)(nil),       // 94: fleetwave.v1.HostDrain
+	(*Family)(nil),          // 95: fleetwave.v1.Family
+	(*TryPolicy)(nil),       // 96: fleetwave.v1.TryPolicy
+	(*Advertise)(nil),       // 97: fleetwave.v1.Advertise
+	(*SingleRun)(nil),       // 98: fleetwave.v1.SingleRun
+	(*Deferral)(nil),        // 99: fleetwave.v1.Deferral
+	(*Tryout)(nil),          // 100: fleetwave.v1.Tryout
+	(*Awaited)(nil),         // 101: fleetwave.v1.Awaited
+	(*Waiver)(nil),          // 102: fleetwave.v1.Waiver
+	(*CommitState)(nil),     // 103: fleetwave.v1.CommitState
+	(*Read)(nil),            // 104: fleetwave.v1.Read
 }
 var file_fleet_proto_depIdxs = []int32{
 	0,   // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	77,  // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	78,  // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
 	3,   // 2: fleetwave.v1.Node.exclusion_ends:type_name -> fleetwave.v1.Node.ExclusionEnds
 	21,  // 3: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
 	22,  // 4: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
-	93,  // 5: fleetwave.v1.Node.drain:type_name -> fleetwave.v1.HostDrain
+	94,  // 5: fleetwave.v1.Node.drain:type_name -> fleetwave.v1.HostDrain
 	0,   // 6: fleetwave.v1.Scope.everywhere:type_name -> fleetwave.v1.Role
-	78,  // 7: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
+	79,  // 7: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
 	20,  // 8: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
 	27,  // 9: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
 	25,  // 10: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
@@ -9085,32 +9232,32 @@ var file_fleet_proto_depIdxs = []int32{
 	34,  // 17: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
 	40,  // 18: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
 	42,  // 19: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
-	94,  // 20: fleetwave.v1.Service.family:type_name -> fleetwave.v1.Family
+	95,  // 20: fleetwave.v1.Service.family:type_name -> fleetwave.v1.Family
 	30,  // 21: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
-	95,  // 22: fleetwave.v1.Service.try:type_name -> fleetwave.v1.TryPolicy
+	96,  // 22: fleetwave.v1.Service.try:type_name -> fleetwave.v1.TryPolicy
 	40,  // 23: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
 	31,  // 24: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
 	4,   // 25: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
 	33,  // 26: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
 	5,   // 27: fleetwave.v1.Source.submodules:type_name -> fleetwave.v1.Source.External
 	5,   // 28: fleetwave.v1.Source.lfs:type_name -> fleetwave.v1.Source.External
-	79,  // 29: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
-	80,  // 30: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
+	80,  // 29: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	81,  // 30: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
 	37,  // 31: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
 	6,   // 32: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
 	39,  // 33: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
 	7,   // 34: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
 	36,  // 35: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
 	8,   // 36: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
-	81,  // 37: fleetwave.v1.Run.reads:type_name -> fleetwave.v1.Run.ReadsEntry
-	82,  // 38: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
+	82,  // 37: fleetwave.v1.Run.reads:type_name -> fleetwave.v1.Run.ReadsEntry
+	83,  // 38: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
 	9,   // 39: fleetwave.v1.Run.home:type_name -> fleetwave.v1.Run.Home
-	96,  // 40: fleetwave.v1.Run.advertise:type_name -> fleetwave.v1.Advertise
+	97,  // 40: fleetwave.v1.Run.advertise:type_name -> fleetwave.v1.Advertise
 	40,  // 41: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
-	83,  // 42: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
-	84,  // 43: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
-	85,  // 44: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
-	86,  // 45: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	84,  // 42: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
+	85,  // 43: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
+	86,  // 44: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
+	87,  // 45: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
 	50,  // 46: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
 	48,  // 47: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
 	46,  // 48: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
@@ -9118,8 +9265,8 @@ var file_fleet_proto_depIdxs = []int32{
 	43,  // 50: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
 	44,  // 51: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
 	45,  // 52: fleetwave.v1.Policy.ignore_slow:type_name -> fleetwave.v1.IgnoreSlow
-	87,  // 53: fleetwave.v1.Policy.max_unavailable_per:type_name -> fleetwave.v1.Policy.MaxUnavailablePerEntry
-	88,  // 54: fleetwave.v1.Policy.min_healthy:type_name -> fleetwave.v1.Policy.MinHealthyEntry
+	88,  // 53: fleetwave.v1.Policy.max_unavailable_per:type_name -> fleetwave.v1.Policy.MaxUnavailablePerEntry
+	89,  // 54: fleetwave.v1.Policy.min_healthy:type_name -> fleetwave.v1.Policy.MinHealthyEntry
 	43,  // 55: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
 	43,  // 56: fleetwave.v1.IgnoreSlow.max:type_name -> fleetwave.v1.Amount
 	40,  // 57: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
@@ -9128,8 +9275,8 @@ var file_fleet_proto_depIdxs = []int32{
 	19,  // 60: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
 	19,  // 61: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
 	10,  // 62: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	89,  // 63: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
-	90,  // 64: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
+	90,  // 63: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
+	91,  // 64: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
 	19,  // 65: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
 	19,  // 66: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
 	19,  // 67: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
@@ -9138,18 +9285,18 @@ var file_fleet_proto_depIdxs = []int32{
 	11,  // 70: fleetwave.v1.Build.readiness:type_name -> fleetwave.v1.Build.Readiness
 	34,  // 71: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
 	12,  // 72: fleetwave.v1.Stage.priority:type_name -> fleetwave.v1.Stage.Priority
-	97,  // 73: fleetwave.v1.Goal.single_run:type_name -> fleetwave.v1.SingleRun
+	98,  // 73: fleetwave.v1.Goal.single_run:type_name -> fleetwave.v1.SingleRun
 	40,  // 74: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
 	56,  // 75: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
 	52,  // 76: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
 	52,  // 77: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	91,  // 78: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	92,  // 78: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
 	53,  // 79: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
 	34,  // 80: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
 	48,  // 81: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
 	55,  // 82: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
 	42,  // 83: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
-	98,  // 84: fleetwave.v1.Goal.deferral:type_name -> fleetwave.v1.Deferral
+	99,  // 84: fleetwave.v1.Goal.deferral:type_name -> fleetwave.v1.Deferral
 	52,  // 85: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
 	52,  // 86: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
 	53,  // 87: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
@@ -9180,7 +9327,7 @@ var file_fleet_proto_depIdxs = []int32{
 	71,  // 112: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
 	63,  // 113: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
 	65,  // 114: fleetwave.v1.Notification.pin:type_name -> fleetwave.v1.PinStatus
-	99,  // 115: fleetwave.v1.Notification.tryout:type_name -> fleetwave.v1.Tryout
+	100, // 115: fleetwave.v1.Notification.tryout:type_name -> fleetwave.v1.Tryout
 	19,  // 116: fleetwave.v1.PinStatus.since:type_name -> fleetwave.v1.Stamp
 	19,  // 117: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
 	19,  // 118: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
@@ -9197,43 +9344,48 @@ var file_fleet_proto_depIdxs = []int32{
 	19,  // 129: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
 	47,  // 130: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
 	73,  // 131: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
-	75,  // 132: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
-	76,  // 133: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
-	100, // 134: fleetwave.v1.Commit.awaited:type_name -> fleetwave.v1.Awaited
+	76,  // 132: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
+	77,  // 133: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
+	101, // 134: fleetwave.v1.Commit.awaited:type_name -> fleetwave.v1.Awaited
 	19,  // 135: fleetwave.v1.Commit.let_through:type_name -> fleetwave.v1.Stamp
-	101, // 136: fleetwave.v1.Commit.waiver:type_name -> fleetwave.v1.Waiver
+	102, // 136: fleetwave.v1.Commit.waiver:type_name -> fleetwave.v1.Waiver
 	70,  // 137: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
 	19,  // 138: fleetwave.v1.Commit.probe_excused:type_name -> fleetwave.v1.Stamp
-	102, // 139: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
+	103, // 139: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
 	19,  // 140: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
 	19,  // 141: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
 	19,  // 142: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
-	74,  // 143: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
-	74,  // 144: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
-	74,  // 145: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
-	92,  // 146: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
-	92,  // 147: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
-	19,  // 148: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
-	19,  // 149: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
-	19,  // 150: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
-	15,  // 151: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
-	16,  // 152: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
-	17,  // 153: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
-	19,  // 154: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
-	0,   // 155: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	38,  // 156: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	103, // 157: fleetwave.v1.Run.ReadsEntry.value:type_name -> fleetwave.v1.Read
-	35,  // 158: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	38,  // 159: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	41,  // 160: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	43,  // 161: fleetwave.v1.Policy.MaxUnavailablePerEntry.value:type_name -> fleetwave.v1.Amount
-	72,  // 162: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
-	10,  // 163: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	164, // [164:164] is the sub-list for method output_type
-	164, // [164:164] is the sub-list for method input_type
-	164, // [164:164] is the sub-list for extension type_name
-	164, // [164:164] is the sub-list for extension extendee
-	0,   // [0:164] is the sub-list for field type_name
+	75,  // 143: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
+	75,  // 144: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
+	75,  // 145: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
+	74,  // 146: fleetwave.v1.Trial.hearing:type_name -> fleetwave.v1.Hearing
+	75,  // 147: fleetwave.v1.Hearing.open:type_name -> fleetwave.v1.Round
+	75,  // 148: fleetwave.v1.Hearing.lost:type_name -> fleetwave.v1.Round
+	19,  // 149: fleetwave.v1.Hearing.last_setback:type_name -> fleetwave.v1.Stamp
+	93,  // 150: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
+	93,  // 151: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
+	19,  // 152: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
+	19,  // 153: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
+	19,  // 154: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
+	15,  // 155: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
+	93,  // 156: fleetwave.v1.Round.repeat:type_name -> fleetwave.v1.Round.Side
+	16,  // 157: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
+	17,  // 158: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
+	19,  // 159: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
+	0,   // 160: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	38,  // 161: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	104, // 162: fleetwave.v1.Run.ReadsEntry.value:type_name -> fleetwave.v1.Read
+	35,  // 163: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	38,  // 164: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	41,  // 165: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	43,  // 166: fleetwave.v1.Policy.MaxUnavailablePerEntry.value:type_name -> fleetwave.v1.Amount
+	72,  // 167: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
+	10,  // 168: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	169, // [169:169] is the sub-list for method output_type
+	169, // [169:169] is the sub-list for method input_type
+	169, // [169:169] is the sub-list for extension type_name
+	169, // [169:169] is the sub-list for extension extendee
+	0,   // [0:169] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -9255,7 +9407,7 @@ func file_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
 			NumEnums:      18,
-			NumMessages:   75,
+			NumMessages:   76,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

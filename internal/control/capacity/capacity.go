@@ -29,7 +29,7 @@ type Demand struct {
 	CommitsPerHour float64
 	// RoundsPerHour counts the rounds that those commits have had on canaries.
 	RoundsPerHour float64
-	Build, Run     time.Duration
+	Build, Run    time.Duration
 }
 
 // Measure returns a service's demand, from its commits, oldest first, and the usual time of its builds.
