@@ -1,6 +1,6 @@
 // Search-stack takes a small search engine through a day of changes, on a fleet of its own and under load. `make search-stack` runs it.
 //
-// HAProxy stands before a frontend, a backend, and three shards of three replicas, whose schema a migration makes.
+// HAProxy stands before a frontend, a backend, and three shards of three replicas, whose schema a migration makes and whose index ships apart.
 // See repository/services.yaml and haproxy.cfg. This file has the story, stack.go the scenery, and checks.go what must hold throughout.
 package main
 
@@ -18,10 +18,16 @@ import (
 // What the frontend answers. The new backend ranks by year, and the new frontend shows that. Any service that ran ahead would fail its requests.
 const (
 	firstPage = `"dracula, emma, ulysses"`
+	reindexed = `"dracula (annotated), emma, ulysses"`
 	reranked  = `"emma, dracula, ulysses"`
 	withYears = `"emma (1815), dracula (1897), ulysses (1922)"`
 	hotfixed  = `"Emma (1815), Dracula (1897), Ulysses (1922)"`
 )
+
+// makeIndex returns a command that stands in for an indexer. It leaves a folder for each shard.
+func makeIndex(titles string) string {
+	return "for shard in 1 2 3; do mkdir -p ../index/$shard && echo $shard > ../index/$shard/shard && echo '" + titles + "' > ../index/$shard/titles.json; done"
+}
 
 func main() {
 	log.SetFlags(0)
@@ -42,7 +48,7 @@ func play(ctx context.Context, fleetwave string, out io.Writer) (err error) {
 	}
 	defer func() { err = errors.Join(err, s.close()) }()
 
-	s.step("Nine hosts in three shards, and four services that follow one repository.")
+	s.step("Nine hosts in three shards, four services that follow one repository, and an index for each shard.")
 	for shard := 1; shard <= 3; shard++ {
 		for _, region := range []string{"us-east", "eu-west", "ap-south"} {
 			s.run(fmt.Sprintf("fleetwave hosts label %s-%d --set shard=%[2]d", region, shard))
@@ -50,10 +56,18 @@ func play(ctx context.Context, fleetwave string, out io.Writer) (err error) {
 	}
 	s.run("git init -q -b main && git add . && git commit -qm 'Search for books'")
 	s.run("fleetwave apply services.yaml")
+	s.run(makeIndex(`{}`) + " && fleetwave ship index ../index --each")
 	s.run("fleetwave where $(git rev-parse main) --wait 5m")
 	s.startBalancer()
 	s.awaitPage(firstPage)
-	stopLoad := s.startLoad(firstPage, reranked, withYears, hotfixed)
+	stopLoad := s.startLoad(firstPage, reindexed, reranked, withYears, hotfixed)
+
+	s.step("The shards load a new index without a restart, and it is rolled back. A damaged one gets no further than the first wave.")
+	s.run(makeIndex(`{"dracula": "dracula (annotated)"}`) + " && fleetwave ship index ../index --each")
+	s.awaitPage(reindexed)
+	s.run("fleetwave rollback index --each -m 'the titles were better before'")
+	s.awaitPage(firstPage)
+	s.run("echo damaged > ../index/2/titles.json && { fleetwave ship index-2 ../index/2; test $? = 3; }")
 
 	s.step("Two commits arrive together: one has a migration, and the next changes all four. The leader dies while the first migration runs.")
 	s.run("git checkout -qb years && git apply ../column.patch && git commit -qam 'Add a column for the year'")

@@ -1,5 +1,6 @@
-"""Serves the books of one shard, and notes when it is up."""
+"""Serves the books of one shard, under the titles that its index gives them, and notes when it is up."""
 
+import json
 import os
 import signal
 import sqlite3
@@ -17,13 +18,31 @@ def search() -> list[dict[str, object]]:
         return [dict(row) for row in database.execute("SELECT title FROM books WHERE shard = ?", [SHARD])]
 
 
+class Index:
+    def __init__(self) -> None:
+        self.load()
+
+    def load(self) -> str:
+        """Reads the link first, so that the version is that of the files."""
+        link = os.environ["DATA_INDEX"]
+        version = os.readlink(link)
+        with open(os.path.join(os.path.dirname(link), version, "titles.json")) as titles:
+            self.titles: dict[object, str] = json.load(titles)
+        self.version = version
+        return version
+
+    def search(self) -> list[dict[str, object]]:
+        return [{**book, "title": self.titles.get(book["title"], book["title"])} for book in search()]
+
+
 def note(state: str) -> None:
     with open(os.environ["REPLICAS"], "a") as replicas:
         replicas.write(f"{SHARD} {os.environ['FLEETWAVE_HOST']} {state}\n")
 
 
 signal.signal(signal.SIGTERM, lambda *_: sys.exit())
-server = serving.listen(search)
+index = Index()
+server = serving.listen(index.search, health=lambda: index.version, reload=index.load)
 try:
     note("up")
     server.serve_forever()

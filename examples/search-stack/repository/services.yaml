@@ -1,4 +1,4 @@
-# Four services of one repository. A commit goes through them in this order, and a rollback the other way.
+# Four programs of one repository, and an index for each shard. A commit goes through them in this order, and a rollback the other way.
 # The example fills in your user, its folder and its fleet's addresses before it applies this file.
 name: migration
 source: {repository: ., paths: [migrate.py], build: "true", output: migrate.py, poll: 1s}
@@ -8,6 +8,11 @@ run:
   once: true
   user: ${USER}    # A file of yours stands in for the database server.
   env: {DATABASE: "${WORK}/books.db", RUNS: "${WORK}/migrations.log"}
+---
+name: index    # It is shipped by hand, as an indexer would every hour.
+for_each: {shard: 1..3}
+readers: leaf
+rollout: {waves: [33, 100], bake: 0s}
 ---
 name: leaf
 after: [migration]
@@ -20,6 +25,8 @@ run:
   home: read-only
   health: {http: /health}
   advertise: {path: /ready, lead: 3s}
+  reads:
+    index: {by: shard, reload: /reload, confirm: {http: /health}}
   user: ${USER}
   env: {DATABASE: "${WORK}/books.db", REPLICAS: "${WORK}/replicas.log"}
   overrides:

@@ -17,11 +17,20 @@ class Server(ThreadingHTTPServer):
         TCPServer.server_bind(self)  # HTTPServer would also ask DNS for its own name.
 
 
-def listen(search: Callable[[], object]) -> Server:
+def listen(search: Callable[[], object], health: Callable[[], str] = lambda: "healthy", reload: Callable[[], str] = str) -> Server:
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
-            body = json.dumps(search() if self.path == "/search" else "healthy").encode()
-            self.send_response(200)
+            self.answer(200, search() if self.path == "/search" else health())
+
+        def do_POST(self) -> None:
+            try:
+                self.answer(200, reload())
+            except ValueError as error:
+                self.answer(422, str(error))
+
+        def answer(self, status: int, value: object) -> None:
+            body = json.dumps(value).encode()
+            self.send_response(status)
             self.send_header("Content-Length", str(len(body)))
             self.end_headers()
             self.wfile.write(body)
