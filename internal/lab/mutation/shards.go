@@ -6,7 +6,10 @@ var withShards = []string{"explore", "--with", "shards", "--without", "stages", 
 var shardBugs = []Bug{
 	{
 		Name: "stop-the-last-replica", Promise: "P3", What: "a turn is given whatever has become of the shard's other replicas",
-		Edits: []Edit{{"internal/control/rollout/budget.go", "case s.keep == 0:", "case true:"}},
+		Edits: []Edit{
+			{"internal/control/rollout/budget.go", "case s.keep == 0:", "case true:"},
+			{"internal/control/rollout/witnesses.go", "if keep == 0 {", "if true {"},
+		},
 		Check: withShards,
 	},
 	{
