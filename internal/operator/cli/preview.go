@@ -105,7 +105,7 @@ func describeLoss(change *api.RollbackPreview_Service) string {
 	if change.CommitCount > 1 {
 		text += " and " + count(change.CommitCount-1, "older one")
 	}
-	return text + fleet.Suffix(", with the hotfix ", change.Hotfix)
+	return text + fleet.Suffix(", with the hotfix ", change.Hotfix) + fleet.Suffix(", and its newer settings: ", strings.Join(change.Settings, ", "))
 }
 
 // addOrder says which services a service comes after, and which after it.
