@@ -47,3 +47,8 @@ Hosts in a tryout's group are therefore nobody's control now. In one more run, w
 ## Cost
 
 `BenchmarkTryouts` has 120,000 hosts. On that busy machine a step of the leader took 0.9 µs without tryouts, 65 µs with four that ran on 100 hosts each, and 1.8 µs once those had ended.
+
+## What a second model found
+
+It used `try` on real processes. A repeat with a wrong `--commit` ended the running tryout, and then itself: a tryout is now replaced only once the new one's commit is known. `v1` and `refs/tags/v1` ran side by side.
+New settings, such as a kill switch, did not reach a tryout's hosts until its time was up, and now end it. Two refusals did not say what to do. All are mended.

@@ -51,7 +51,7 @@ func (r *rig) try(req *api.TryRequest, build string) string {
 	r.order(tryOrder(req))
 	r.runUntil("the order", func() bool { return !slices.Equal(before, r.Svc().Tryouts) })
 	id := r.Svc().Tryouts[len(r.Svc().Tryouts)-1].Tryout.Id
-	r.Must(&api.Command{Kind: &api.Command_ReportTryout{ReportTryout: &api.TryoutReport{Tryout: id, Commit: triedCommit, Build: r.Publish(build)}}})
+	r.order(&api.Command{Kind: &api.Command_ReportTryout{ReportTryout: &api.TryoutReport{Tryout: id, Commit: triedCommit, Build: r.Publish(build)}}})
 	return id
 }
 
@@ -178,6 +178,18 @@ func TestARollbackReachesTheHostsOfATryout(t *testing.T) {
 	r.order(withdraw())
 	r.untilTried(id, api.Tryout_STATE_STOPPED)
 	r.untilAllRun("c1")
+}
+
+func TestNewSettingsReachTheHostsOfATryout(t *testing.T) {
+	r := newTryoutRig(t, 20, threeWaves())
+	id := r.try(&api.TryRequest{Ref: "pr"}, "pr")
+	r.runUntil("the tryout", func() bool { return len(r.running("pr")) == 2 })
+	r.applyMode("off")
+	r.untilTried(id, api.Tryout_STATE_STOPPED)
+	r.runFor(10 * time.Second)
+	if !r.allHave(func(release *api.Release) bool { return release.Run.Env["MODE"] == "off" }) {
+		t.Error("some host lacks them")
+	}
 }
 
 func TestABarReachesATryoutOfTheSameBytes(t *testing.T) {

@@ -129,11 +129,15 @@ func TestUnmergedCodeGetsNeitherDataNorSecretsUnasked(t *testing.T) {
 	}
 }
 
-func TestATryoutOfAnotherCommitThanWasReadIsNotBuilt(t *testing.T) {
+func TestATryoutOfAnotherCommitThanWasReadIsNotBuiltAndReplacesNone(t *testing.T) {
 	l := withStable(t, 4)
+	earlier := tried(l)
 	id := l.Must(tryOrder(&api.TryRequest{Ref: "pr", Commit: "1234567"})).Rollout
 	reportTryout(l, id, "abcdef0123", "")
 	wantTryout(l, id, api.Tryout_STATE_STOPPED, "not at 1234567")
+	wantBuildOn(l, "h1", "pr")
+	reportTryout(l, l.Must(tryOrder(&api.TryRequest{Ref: "refs/heads/pr"})).Rollout, "abcdef0123", "")
+	wantTryout(l, earlier, api.Tryout_STATE_STOPPED, "replaced by")
 }
 
 func TestARestoreEndsEveryTryoutAndFreesItsHosts(t *testing.T) {

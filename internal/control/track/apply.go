@@ -16,7 +16,7 @@ func (tr Editor) Apply(cmd *api.Command) (*api.Rollout, error) {
 		id, err := tr.orderTryout(cmd, kind.Try)
 		return &api.Rollout{Id: id}, err // Its rollout will have that id.
 	case *api.Command_ReportTryout:
-		return nil, tr.reportTryout(kind.ReportTryout)
+		return nil, tr.reportTryout(cmd, kind.ReportTryout)
 	case *api.Command_Depart:
 		return tr.depart(kind.Depart)
 	case *api.Command_RollOutSettings:

@@ -56,6 +56,8 @@ func (tr *Track) rolloutToUndo(req *api.RollbackRequest) (*api.Rollout, error) {
 	switch {
 	case req.Rollout == "":
 		return usual, nil
+	case named == nil && tr.Tryout(req.Rollout) != nil:
+		return nil, rejection.Conflictf("rollout %[2]s is a tryout: if it is still running, end it with `fleetwave try %[1]s %[2]s --end`", tr.Name(), req.Rollout)
 	case named == nil:
 		return nil, rejection.NotFoundf("%[1]s has no rollout %[2]s: see `fleetwave history %[1]s`", tr.Name(), req.Rollout)
 	case named == tr.Running():

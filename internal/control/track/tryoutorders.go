@@ -36,10 +36,14 @@ var (
 )
 
 func sameRef(a, b string) bool {
-	return strings.TrimPrefix(a, "refs/heads/") == strings.TrimPrefix(b, "refs/heads/")
+	short := func(ref string) string {
+		return strings.TrimPrefix(strings.TrimPrefix(ref, "refs/heads/"), "refs/tags/")
+	}
+	return short(a) == short(b)
 }
 
-// orderTryout carries out an operator's order, and returns the id of its tryout. An order that is refused leaves an earlier one alone.
+// orderTryout carries out an operator's order, and returns the id of its tryout. An earlier one of the same ref goes on until a builder
+// has found the new one's commit, so that no mistaken order ends it.
 func (tr Editor) orderTryout(cmd *api.Command, req *api.TryRequest) (id string, err error) {
 	if req.End {
 		return tr.endTryouts(cmd, req)
@@ -55,8 +59,8 @@ func (tr Editor) orderTryout(cmd *api.Command, req *api.TryRequest) (id string, 
 	}
 	id = tr.NewRolloutID("tryout of " + req.Ref)
 	for _, earlier := range tr.Tryouts {
-		if sameRef(earlier.Tryout.Ref, req.Ref) {
-			tr.stopTryout(earlier, cmd.Decided, api.Cause_CAUSE_OVERTAKEN, fmt.Sprintf("replaced by tryout %s, ordered by %s", id, cmd.By))
+		if sameRef(earlier.Tryout.Ref, req.Ref) && earlier.Tryout.Commit == "" {
+			tr.stopTryout(earlier, cmd.Decided, api.Cause_CAUSE_OVERTAKEN, replacedBy(id, cmd.By))
 		}
 	}
 	tr.Tryouts = append(tr.Tryouts, &api.TryoutRecord{Order: order, OrderedFleetMs: tr.registry.Now().FleetMs, Tryout: &api.Tryout{
@@ -66,6 +70,10 @@ func (tr Editor) orderTryout(cmd *api.Command, req *api.TryRequest) (id string, 
 	tr.registry.Record(cmd.By, "ordered tryout %s of %s, on %d of the hosts of %s for %v%s",
 		id, req.Ref, order.Count, tr.Name(), fleet.Millis(order.DurationMs), fleet.Suffix(": ", req.Reason))
 	return id, nil
+}
+
+func replacedBy(id, operator string) string {
+	return fmt.Sprintf("replaced by tryout %s, ordered by %s", id, operator)
 }
 
 func (tr *Track) checkTryout(order *api.TryRequest) error {
@@ -115,8 +123,8 @@ func (tr *Track) whyNoTryouts(on *api.Release) string {
 		return fmt.Sprintf("%s is data, which its readers would load with all of their own rights", tr.Name())
 	case on == nil:
 		return fmt.Sprintf("no release of %s has succeeded, so there is none to compare with", tr.Name())
-	case fleet.KeepsData(on.Run) || fleet.KeepsData(tr.Spec.Run) || tr.DataHomeThrough != 0 && on.Sequence <= tr.DataHomeThrough:
-		return fmt.Sprintf("%s keeps data, and the end of a tryout could not undo what unmerged code has written", tr.Name())
+	case tr.howDataIsKept(on) != "":
+		return fmt.Sprintf("%s keeps data, and the end of a tryout could not undo what unmerged code has written: %s", tr.Name(), tr.howDataIsKept(on))
 	case tr.ActiveHotfix() != nil:
 		return fmt.Sprintf("%s runs the hotfix %s, which a tryout would take from its hosts", tr.Name(), tr.ActiveHotfix().Ref)
 	case tr.Spec.Try.GetSecrets():
@@ -124,6 +132,27 @@ func (tr *Track) whyNoTryouts(on *api.Release) string {
 		return fmt.Sprintf("unmerged code could read the secrets of %s: to allow that, set try.secrets in its service file", tr.Name())
 	case on.Run.User == "root" || on.Run.User == "0":
 		return fmt.Sprintf("%s runs as root, so unmerged code could read every secret on its hosts: to allow that, set try.secrets in its service file", tr.Name())
+	}
+	return ""
+}
+
+// howDataIsKept names what gives a release, or the service's next, files that outlast it. It is empty if nothing does.
+func (tr *Track) howDataIsKept(on *api.Release) string {
+	for _, run := range []*api.Run{tr.Spec.Run, on.Run} {
+		switch {
+		case !fleet.KeepsData(run):
+		case run.Data != "":
+			return "it has run.data"
+		case run.Home == api.Run_HOME_DATA:
+			return "its run.home is data"
+		case fleet.HomeOf(run) == api.Run_HOME_DATA:
+			return "`replace: stop-first` makes its home data. If it keeps nothing there, set run.home to scratch or read-only"
+		default:
+			return "one of its run.mounts is writable"
+		}
+	}
+	if tr.DataHomeThrough != 0 && on.Sequence <= tr.DataHomeThrough {
+		return "its hosts keep files in its home, until a file with another run.home is applied with --abandon-data"
 	}
 	return ""
 }
@@ -203,7 +232,7 @@ func (tr *Track) TryoutsToBuild() (tryouts []*api.Tryout) {
 }
 
 // reportTryout takes a builder's report. The first to name the ref's commit settles that, so that any other builder builds the same.
-func (tr Editor) reportTryout(report *api.TryoutReport) error {
+func (tr Editor) reportTryout(cmd *api.Command, report *api.TryoutReport) error {
 	record := tr.Tryout(report.Tryout)
 	switch t := record.GetTryout(); {
 	case t.GetState() != api.Tryout_STATE_BUILDING:
@@ -222,6 +251,11 @@ func (tr Editor) reportTryout(report *api.TryoutReport) error {
 		return rejection.NotFoundf("build %s has not been registered", fleet.Short(report.Build))
 	default:
 		t.Commit, t.Base, t.Build, t.State = report.Commit, report.Base, report.Build, api.Tryout_STATE_WAITING
+	}
+	for _, earlier := range tr.Tryouts[:slices.Index(tr.Tryouts, record)] {
+		if t := record.Tryout; t.Commit != "" && sameRef(earlier.Tryout.Ref, t.Ref) {
+			tr.stopTryout(earlier, cmd.Decided, api.Cause_CAUSE_OVERTAKEN, replacedBy(t.Id, t.By))
+		}
 	}
 	return nil
 }

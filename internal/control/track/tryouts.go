@@ -227,6 +227,8 @@ func (tr *Track) whyTryoutMustEnd(t *api.TryoutRecord) string {
 		return "its build is barred: " + bar.Reason
 	case t.Track != nil && pin.GetRelease().GetId() != rolloutOf(t).Previous.Id:
 		return "the release that its hosts return to has been rolled back, or has got a new secret"
+	case t.Track != nil && !proto.Equal(pin.Release.Run, tr.Stable().GetRun()): // They may be urgent, as a kill switch is.
+		return "the service's other hosts have got new settings"
 	case pin != nil && !roaring.AndNot(tr.HostsOfPin(pin), tr.HostsPlacedIn(0)).IsEmpty():
 		return "one of its hosts has moved to a later stage"
 	case pin == nil && len(t.Tryout.Hosts) > 0:

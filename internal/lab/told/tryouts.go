@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/fleetwave/fleetwave/api"
-	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // tryouts is what the model knows of those.
@@ -34,11 +33,11 @@ func (m *Model) followTryouts(e event) {
 		}
 		if result, known := m.tryouts.results[t.Id]; known && result != t.State && !m.restored {
 			m.violate("tryout-result-changes", "tryout %s had ended as %v, and is now %v", t.Id, result, t.State)
-		} else if fleet.TryoutHasEnded(t) {
+		} else if t.State > api.Tryout_STATE_RUNNING {
 			m.tryouts.results[t.Id] = t.State
 		}
 		// The state of one that was running changes only once its ending is final.
-		ended := isOrder && (request.Ref == "" || request.Ref == t.Ref) && (request.End || i < len(all)-1)
+		ended := isOrder && (request.Ref == "" || request.Ref == t.Ref) && (request.End || i < len(all)-1 && t.Commit == "")
 		if ended && t.State < api.Tryout_STATE_RUNNING {
 			m.violate("tryout-goes-on", "tryout %s is %v, although an order has ended or replaced it", t.Id, t.State)
 		}
