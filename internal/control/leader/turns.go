@@ -10,7 +10,8 @@ import (
 // addTurns adds to a status the hosts that are drained, and those that wait for a turn which may be long in coming.
 func (s statusReader) addTurns(status *api.ServiceStatus, svc *state.Service) {
 	tracker := s.Tracker(svc.Name())
-	status.Drained, status.AwaitingDrain = s.SomeHosts(svc.Drained()), s.SomeHosts(roaring.AndNot(svc.ToDrain(), svc.Drained()))
+	stopped := tracker.Stopped(svc)
+	status.Drained, status.AwaitingDrain = s.SomeHosts(stopped), s.SomeHosts(roaring.AndNot(svc.ToDrain(), stopped))
 	status.NeededReplicas, status.DrainWaitsFor = s.SomeHosts(tracker.NeededReplicas(svc)), s.SomeHosts(tracker.DrainWaitsFor(svc))
 }
 

@@ -26,7 +26,8 @@ const (
 // OrderedToDrain returns the hosts whose programs an operator wants stopped. The caller must not change the set.
 func (d *directory) OrderedToDrain() *roaring.Bitmap { return d.draining }
 
-// changeDrain begins or ends the drain of the hosts that an order names or selects. A second order to drain a host replaces the first.
+// changeDrain begins or ends the drain of the hosts that an order names or selects. A second order never shortens a drain, since
+// the repair that the first was for may be under way.
 func (reg Editor) changeDrain(by string, change *api.ChangeNodeRequest) error {
 	hosts, subject, err := reg.hostsMeantBy(change)
 	if err != nil {
@@ -60,7 +61,11 @@ func (reg Editor) changeDrain(by string, change *api.ChangeNodeRequest) error {
 		drain.UntilFleetMs, drain.UntilUnixMs = now.FleetMs+change.ForMs, now.WallUnixMs+change.ForMs
 		subject += fmt.Sprint(" for ", fleet.Millis(change.ForMs))
 	}
-	reg.setDrain(hosts, drain)
+	reg.changeHosts(hosts, func(n *api.Node) {
+		if n.Drain == nil || drain.UntilFleetMs == 0 || n.Drain.UntilFleetMs != 0 && n.Drain.UntilFleetMs <= drain.UntilFleetMs {
+			n.Drain = drain
+		}
+	})
 	reg.Record(by, "ordered the drain of %s: %s", subject, change.Reason)
 	return nil
 }

@@ -23,6 +23,20 @@ func (r *replicas) chooseDrains(svc *state.Service, ordered *roaring.Bitmap, bud
 	return roaring.Or(chosen, budget.choose(roaring.And(ordered, serving)))
 }
 
+func (r *replicas) noteDrained(drained, stopped *roaring.Bitmap) {
+	r.yetToStop.Or(roaring.AndNot(drained, r.drained))
+	r.yetToStop.And(roaring.AndNot(drained, stopped))
+	r.drained = drained
+}
+
+// Stopped returns the drained hosts, without those that may still be serving.
+func (t *Tracker) Stopped(svc *state.Service) *roaring.Bitmap {
+	if t.replicas.goal == nil {
+		return svc.Drained()
+	}
+	return roaring.AndNot(roaring.And(svc.Drained(), t.replicas.drained), t.replicas.yetToStop)
+}
+
 // DrainWaitsFor returns the hosts that are down, if a drain is waiting and they use up rollout.max_unavailable.
 func (t *Tracker) DrainWaitsFor(svc *state.Service) *roaring.Bitmap {
 	r, waiting := t.replicas, roaring.AndNot(svc.ToDrain(), svc.Drained())

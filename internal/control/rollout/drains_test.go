@@ -104,3 +104,46 @@ func TestMostOfAServiceIsDrainedOnlyOnPurpose(t *testing.T) {
 	r.about("h1", api.ChangeNodeRequest_ACTION_UNDRAIN)
 	r.runUntil("the commit shipping", func() bool { return r.Svc().ShippedSeq == 1 })
 }
+
+func TestASecondOrderShortensNoDrain(t *testing.T) {
+	r := newShardRig(t, 2, &api.Policy{})
+	r.about("h1", api.ChangeNodeRequest_ACTION_DRAIN)
+	r.change(&api.ChangeNodeRequest{Hosts: selector("h1,h4"), Action: api.ChangeNodeRequest_ACTION_DRAIN, ForMs: 20_000})
+	if r.runFor(time.Minute); r.hosts[0].serving != nil || r.hosts[3].serving == nil {
+		t.Errorf("%v are drained", r.Svc().Drained())
+	}
+}
+
+func TestASilentHostIsNotCalledDrainedUntilItHasStopped(t *testing.T) {
+	r := newShardRig(t, 2, &api.Policy{})
+	r.hosts[0].dead = true
+	r.about("h1", api.ChangeNodeRequest_ACTION_DRAIN)
+	r.runFor(time.Minute)
+	if s := r.leader.Status(r.Svc()); s.Drained != nil || s.AwaitingDrain.GetCount() != 1 || s.Health.Hosts != 5 {
+		t.Errorf("drained %v, draining %v, counted %d", s.Drained, s.AwaitingDrain, s.Health.Hosts)
+	}
+	r.hosts[0].dead = false
+	r.runUntil("its stop", func() bool { return r.leader.Status(r.Svc()).Drained != nil })
+	if r.hosts[0].serving != nil {
+		t.Error("it still serves")
+	}
+}
+
+func TestALowerMinHealthyHurriesARollback(t *testing.T) {
+	r := newShardRig(t, 2, &api.Policy{MinHealthy: map[string]uint32{"shard": 2}})
+	next := r.ship("next")
+	r.mustSucceed(next)
+	r.about("h1", api.ChangeNodeRequest_ACTION_DRAIN)
+	r.runFor(10 * time.Second)
+	r.order(withdraw())
+	if r.runFor(time.Minute); !slices.Equal(r.needed(), []string{"h2", "h3"}) {
+		t.Fatalf("the status names %v", r.needed())
+	}
+	spec := fleet.SpecWithoutLogins(r.Svc().Spec)
+	spec.Policy.MinHealthy = nil
+	r.Must(&api.Command{Kind: &api.Command_ApplyService{ApplyService: spec}})
+	if r.runFor(30 * time.Second); r.serving(next.Previous) != 5 {
+		t.Errorf("%d hosts are back", r.serving(next.Previous))
+	}
+	r.expectFewest(1)
+}

@@ -29,6 +29,8 @@ type replicas struct {
 	// switching are the hosts that a turn has taken down, or is about to. unconfirmed are all those that may have a turn left to use.
 	switching   stopwatch
 	unconfirmed *roaring.Bitmap
+	// drained is the last look's. yetToStop are those that have had their turn from this leader, and have not said that they run nothing.
+	drained, yetToStop *roaring.Bitmap
 	// rejoining have been ready for less than fleet.RejoinTime, so a balancer may have yet to send them clients.
 	rejoining stopwatch
 	witnesses witnesses
@@ -96,7 +98,7 @@ func (r *replicas) look(svc *state.Service) {
 	case r.goal == nil:
 		switching, r.unconfirmed = fleet.Hosts(svc.Turns.GetAdmitted()), now.members.Clone()
 		r.standing, r.rejoining = now, stopwatch{hosts: roaring.New()}
-		r.witnesses = newWitnesses()
+		r.witnesses, r.drained, r.yetToStop = newWitnesses(), svc.Drained(), roaring.New()
 	case r.goal != svc.Goal:
 		switching = roaring.Or(r.switching.hosts, r.standingUnder(svc, r.goal).steady)
 		r.unconfirmed.Or(roaring.Or(r.steady, switching))
@@ -118,6 +120,7 @@ func (r *replicas) look(svc *state.Service) {
 	r.switching.update(r.Now(), switching)
 	r.switching.update(r.Now(), roaring.AndNot(switching, r.lapsedTurns(svc)))
 
+	r.noteDrained(svc.Drained(), now.stopped)
 	r.standing, r.goal, r.changed = now, svc.Goal, svc.ChangedIndex
 	r.looks, r.nextLook = r.looks+1, r.Now()+r.gap()/looksPerGap
 }

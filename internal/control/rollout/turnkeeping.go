@@ -75,7 +75,7 @@ func (t *Tracker) MarkOfTurns(svc *state.Service) uint64 {
 	if t.replicas.goal == nil {
 		return 0
 	}
-	return 5*t.DrainWaitsFor(svc).Checksum() + 3*svc.ToDrain().Checksum() + t.NeededReplicas(svc).Checksum()
+	return 7*t.Stopped(svc).Checksum() + 5*t.DrainWaitsFor(svc).Checksum() + 3*svc.ToDrain().Checksum() + t.NeededReplicas(svc).Checksum()
 }
 
 // ShardThatNeeds names a shard that cannot spare a host, or is empty.

@@ -2,9 +2,9 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,13 +19,7 @@ func (a *app) endpointsCommand() *cobra.Command {
 	var labels []string
 	c := command("endpoints SERVICE [SELECTOR]...", "List the hosts to which a load balancer should send clients",
 		a.connected(func(ctx context.Context, args []string) error {
-			for _, arg := range args[1:] {
-				if !strings.Contains(arg, "=") {
-					arg = "name=" + arg
-				}
-				labels = append(labels, arg)
-			}
-			selector, err := parseSelector(labels)
+			selector, err := optionalSelector(args[1:], labels)
 			if err != nil {
 				return err
 			}
@@ -36,6 +30,13 @@ func (a *app) endpointsCommand() *cobra.Command {
 			list.Endpoints = discovery.Usable(slices.DeleteFunc(list.Endpoints, func(e *api.Endpoint) bool {
 				return !fleet.Selects(selector, &api.Node{Name: e.Host, Region: e.Labels["region"], Rack: e.Labels["rack"], Labels: e.Labels})
 			}))
+			if len(list.Endpoints) == 0 && selector != nil { // A mistyped label must not empty a balancer.
+				if hosts, err := a.client.ListHosts(ctx, &api.ListHostsRequest{Selector: selector, Service: args[0], Limit: 1}); err != nil {
+					return err
+				} else if hosts.Total == 0 {
+					return fmt.Errorf("no host of %s has %s: `fleetwave hosts` lists them", args[0], fleet.DescribeSelector(selector))
+				}
+			}
 			t := newTable("HOST", "ADDRESS")
 			for _, e := range list.Endpoints {
 				t.add(e.Host, e.Address)

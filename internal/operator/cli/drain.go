@@ -17,6 +17,8 @@ import (
 
 const checkDrainEvery = 500 * time.Millisecond
 
+var errDrainEnded = errors.New("the drain has been ended, or its time was up, before all programs had been seen to stop")
+
 func (a *app) drainHostsCommand() *cobra.Command {
 	var (
 		lasts   time.Duration
@@ -42,13 +44,15 @@ func (a *app) drainHostsCommand() *cobra.Command {
 			if !andWait {
 				return a.showf(node, "Draining %s. Each service stops there in its turn, which `fleetwave hosts` shows.", hosts)
 			}
-			if err := a.awaitDrain(ctx, request); err != nil {
+			if err := a.awaitDrain(ctx, request); errors.Is(err, errDrainEnded) {
+				return &exitError{ExitRolledBack, err}
+			} else if err != nil {
 				return afterOrder(err, "the drain was ordered, but has not been seen to finish")
 			}
 			return a.showf(node, "Drained %s.", hosts)
 		})
 	c.Flags().StringArrayVarP(&labels, "label", "l", nil, "the hosts with `KEY=VALUE[,VALUE]`; name, region and rack count as labels")
-	c.Flags().DurationVar(&lasts, "for", 0, "end the drain this `long` after the order (default: at hosts undrain)")
+	c.Flags().DurationVar(&lasts, "for", 0, "end the drain this `long` after the order (default: at hosts undrain); it shortens no earlier drain")
 	c.Flags().BoolVar(&andWait, "wait", false, "return only when the hosts report that their programs have exited")
 	c.Flags().BoolVar(&request.AllowStop, "allow-stop", false, "go ahead even if over half of the hosts of a service would be drained")
 	reasonFlag(c, &request.Reason)
@@ -77,7 +81,7 @@ func (a *app) awaitDrain(ctx context.Context, order *api.ChangeNodeRequest) erro
 		}
 		answeredAt = time.Now()
 		if i := slices.IndexFunc(list.Hosts, func(h *api.HostStatus) bool { return h.Node.Drain == nil }); i >= 0 {
-			return fmt.Errorf("%s is not under an order to drain now", list.Hosts[i].Node.Name)
+			return fmt.Errorf("on %s %w", list.Hosts[i].Node.Name, errDrainEnded)
 		}
 		pending := pendingDrain(list.Hosts)
 		if pending == "" {
@@ -127,7 +131,7 @@ func addDrains(t *table, s *api.ServiceStatus) {
 		t.add("Drained", diagnosis.Names(s.Drained))
 	}
 	if s.AwaitingDrain != nil {
-		t.add("To drain", diagnosis.Names(s.AwaitingDrain))
+		t.add("Draining", diagnosis.Names(s.AwaitingDrain))
 	}
 }
 

@@ -1,6 +1,7 @@
 package diagnosis
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -89,10 +90,10 @@ func programsFailing(s *api.ServiceStatus) (problems []Problem) {
 	isDown := tooMany(s, down) || s.LacksHosts != "" && down.GetCount() > 0
 	ofPrograms := incident.GetKind() == api.Incident_KIND_PROGRAMS
 	switch {
-	case health != nil && health.Hosts == 0 && s.Drained != nil:
+	case health != nil && health.Hosts == 0 && cmp.Or(s.Drained, s.AwaitingDrain) != nil:
 		problems = append(problems, Problem{
 			Kind: Outage, Grave: true, Title: s.Service + " has no hosts but drained ones",
-			Detail: sentences("An operator has drained " + Names(s.Drained)), Next: "run `fleetwave hosts undrain HOST`",
+			Detail: sentences("An operator has drained " + Names(cmp.Or(s.Drained, s.AwaitingDrain))), Next: "run `fleetwave hosts undrain HOST`",
 		})
 	case health != nil && health.Hosts == 0 && s.StableBuild != "":
 		problems = append(problems, Problem{

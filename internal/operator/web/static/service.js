@@ -128,7 +128,7 @@ function progressCard(status) {
           : [h('code', short(status.build)), status.build !== status.rollout?.release.build && ', the last good build'],
         status.excluded && `; ${number(status.excluded.count)} more excluded`,
         status.drained && `; ${number(status.drained.count)} more drained`,
-        status.awaitingDrain && `; ${number(status.awaitingDrain.count)} waiting to drain`)),
+        status.awaitingDrain && `; ${number(status.awaitingDrain.count)} draining`)),
       parts.map(([phase, n]) =>
         h(n ? 'div' : 'div.none', h('b', number(n)), h('span', h('i.swatch.' + phase), phases[phase])))),
     bar(parts, hosts));
