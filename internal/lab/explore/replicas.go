@@ -93,7 +93,7 @@ func (c *checker) checkReplica(h *host, e world.ProgramEvent, known *api.Goal) {
 	}
 	w.counts[ReplicasStopped]++
 	c.replicas.stoppedAt[h], c.replicas.switching[h] = w.now(), e.Order.MakeWay != nil && !c.isOutsideMaxUnavailable(h, p, known)
-	_, c.replicas.goesBack[h] = c.replicas.lastCalls[p.Release.Id]
+	_, c.replicas.goesBack[h] = c.replicas.lastCalls[idOf(p.Release)]
 	if !c.mayIgnoreBounds(h, known) {
 		c.checkBounds(h, p.Release, c.isOutsideMaxUnavailable(h, p, known))
 	}
@@ -138,7 +138,7 @@ func (c *checker) checkBounds(h *host, leaves *api.Release, onlyMinHealthy bool)
 		}
 	}
 	kept, most := w.keptReplicas(), int(w.spec.Policy.MaxUnavailablePer[shardLabel].Hosts)
-	if call, recalled := c.replicas.lastCalls[leaves.Id]; recalled && (w.Log.Truth.Now().FleetMs >= call.fleetMs || w.now() >= call.at) {
+	if call, recalled := c.replicas.lastCalls[idOf(leaves)]; recalled && (w.Log.Truth.Now().FleetMs >= call.fleetMs || w.now() >= call.at) {
 		return
 	} else if inRollback {
 		kept, most = 1, replicasPerShard
