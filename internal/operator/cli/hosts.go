@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -117,6 +118,8 @@ func (a *app) allHosts(ctx context.Context, request *api.ListHostsRequest, limit
 		request.Limit = hostsPerPage
 		if limit > 0 {
 			request.Limit = uint32(min(hostsPerPage, limit-len(all.Hosts)))
+		} else if request.OnlyNodes {
+			request.Limit = math.MaxInt32 // The leader sends as many as fit.
 		}
 		page, err := a.client.ListHosts(ctx, request)
 		if err != nil {
