@@ -7288,10 +7288,11 @@ type ServiceStatus struct {
 	DrainWaitsFor *SomeHosts      `protobuf:"bytes,10503,opt,name=drain_waits_for,json=drainWaitsFor,proto3" json:"drain_waits_for,omitempty"`
 	Hotfixes      []*HotfixStatus `protobuf:"bytes,10400,rep,name=hotfixes,proto3" json:"hotfixes,omitempty"`
 	// The tryouts that are under way, have hosts, or have ended lately, oldest first.
-	Tryouts       []*Tryout      `protobuf:"bytes,10300,rep,name=tryouts,proto3" json:"tryouts,omitempty"`
-	FleetFreezes  []*FleetFreeze `protobuf:"bytes,10401,rep,name=fleet_freezes,json=fleetFreezes,proto3" json:"fleet_freezes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Tryouts            []*Tryout      `protobuf:"bytes,10300,rep,name=tryouts,proto3" json:"tryouts,omitempty"`
+	FleetFreezes       []*FleetFreeze `protobuf:"bytes,10401,rep,name=fleet_freezes,json=fleetFreezes,proto3" json:"fleet_freezes,omitempty"`
+	StableHotfixCommit string         `protobuf:"bytes,10402,opt,name=stable_hotfix_commit,json=stableHotfixCommit,proto3" json:"stable_hotfix_commit,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ServiceStatus) Reset() {
@@ -7777,6 +7778,13 @@ func (x *ServiceStatus) GetFleetFreezes() []*FleetFreeze {
 		return x.FleetFreezes
 	}
 	return nil
+}
+
+func (x *ServiceStatus) GetStableHotfixCommit() string {
+	if x != nil {
+		return x.StableHotfixCommit
+	}
+	return ""
 }
 
 // Whether a service is up, whichever releases its hosts run. It is about the hosts that count, in every stage.
@@ -11173,7 +11181,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0eStatusResponse\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.fleetwave.v1.ServiceStatusR\bservices\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\x9d\x16\n" +
+	"\bfleet_ms\x18\x03 \x01(\x03R\afleetMs\"\xd0\x16\n" +
 	"\rServiceStatus\x12\x19\n" +
 	"\areaders\x18\xccS \x03(\tR\areaders\x12\x15\n" +
 	"\x05reads\x18\xcdS \x03(\tR\x05reads\x12\x18\n" +
@@ -11250,7 +11258,8 @@ const file_control_proto_rawDesc = "" +
 	"\x0fdrain_waits_for\x18\x87R \x01(\v2\x17.fleetwave.v1.SomeHostsR\rdrainWaitsFor\x127\n" +
 	"\bhotfixes\x18\xa0Q \x03(\v2\x1a.fleetwave.v1.HotfixStatusR\bhotfixes\x12/\n" +
 	"\atryouts\x18\xbcP \x03(\v2\x14.fleetwave.v1.TryoutR\atryouts\x12?\n" +
-	"\rfleet_freezes\x18\xa1Q \x03(\v2\x19.fleetwave.v1.FleetFreezeR\ffleetFreezes\"\xc9\x03\n" +
+	"\rfleet_freezes\x18\xa1Q \x03(\v2\x19.fleetwave.v1.FleetFreezeR\ffleetFreezes\x121\n" +
+	"\x14stable_hotfix_commit\x18\xa2Q \x01(\tR\x12stableHotfixCommit\"\xc9\x03\n" +
 	"\rServiceHealth\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\rR\ahealthy\x12+\n" +

@@ -4411,8 +4411,10 @@ type Release struct {
 	Sequence uint64 `protobuf:"varint,170,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Set if the build leaves out commits that a later commit reverts: those, and the commit that it was built from, which
 	// the repository has under refs/fleetwave/.
-	Without       []string `protobuf:"bytes,20,rep,name=without,proto3" json:"without,omitempty"`
-	BuiltFrom     string   `protobuf:"bytes,21,opt,name=built_from,json=builtFrom,proto3" json:"built_from,omitempty"`
+	Without   []string `protobuf:"bytes,20,rep,name=without,proto3" json:"without,omitempty"`
+	BuiltFrom string   `protobuf:"bytes,21,opt,name=built_from,json=builtFrom,proto3" json:"built_from,omitempty"`
+	// For people: the commit of the hotfix that it was built from, which is none of the branch's.
+	HotfixCommit  string `protobuf:"bytes,10400,opt,name=hotfix_commit,json=hotfixCommit,proto3" json:"hotfix_commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4527,6 +4529,13 @@ func (x *Release) GetWithout() []string {
 func (x *Release) GetBuiltFrom() string {
 	if x != nil {
 		return x.BuiltFrom
+	}
+	return ""
+}
+
+func (x *Release) GetHotfixCommit() string {
+	if x != nil {
+		return x.HotfixCommit
 	}
 	return ""
 }
@@ -8614,7 +8623,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x15READINESS_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13READINESS_NOT_READY\x10\x01\x12\x13\n" +
 	"\x0fREADINESS_READY\x10\x02\x12\x15\n" +
-	"\x11READINESS_UNKNOWN\x10\x03\"\xf7\x02\n" +
+	"\x11READINESS_UNKNOWN\x10\x03\"\x9d\x03\n" +
 	"\aRelease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12#\n" +
@@ -8630,7 +8639,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\bsequence\x18\xaa\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\awithout\x18\x14 \x03(\tR\awithout\x12\x1d\n" +
 	"\n" +
-	"built_from\x18\x15 \x01(\tR\tbuiltFrom\"\xc0\x02\n" +
+	"built_from\x18\x15 \x01(\tR\tbuiltFrom\x12$\n" +
+	"\rhotfix_commit\x18\xa0Q \x01(\tR\fhotfixCommit\"\xc0\x02\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x1d\n" +
 	"\n" +

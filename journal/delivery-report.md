@@ -35,3 +35,6 @@ The limits count records and not time, so a leader whose clock is years ahead do
 | `A DAY` divided each service by its own age, under a heading with another period. | Every row is divided by the number of days in the heading. That begins no earlier than the first day with any sums. |
 
 The table lists the 20 busiest services, since one with 5,000 rows is read by nobody.
+
+The column `RESTORED IN` once showed 5.9 s while every host still served the bad build, so it is now called `ROLLED BACK AFTER`. To count until the last host is back would let one dead
+host decide the figure.

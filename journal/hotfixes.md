@@ -63,3 +63,7 @@ fixing it, so the hotfix now goes on. And it used to take waiting settings along
 only those that were not held, and three of 40 storms then found it shipping a file that a later one had replaced. It now takes none.
 
 The script `hotfix` gives every host a client, and fails if one request fails or if a host that has served the fix ever serves without it.
+
+A release names its hotfix's commit in a field of its own, which no rule reads. With it in `commit`, every rule that looks a release's commit up on the branch would have taken the hotfix for one that a restore had lost.
+
+A day with hotfixes also found a fault in `rollback --to`. It rejected a waiting file that had a setting of the newest release that it undid, but not of one in between. It now looks at them all.

@@ -86,6 +86,7 @@ func (s statusReader) Status(svc *state.Service) *api.ServiceStatus {
 	status.After, status.Followers, status.Stranded = svc.Spec.After, fleet.FirstNames(svc.Followers), svc.Stranded()
 	status.RunsOnce, status.SingleRun = svc.RunsOnce(), svc.Goal.SingleRun
 	status.LacksReplace, status.Pins = svc.LacksReplace(), s.pins(svc)
+	status.StableHotfixCommit = svc.Stable().GetHotfixCommit()
 	status.Hotfixes, status.FleetFreezes = svc.DescribeHotfixes(), svc.FleetFreezes()
 	status.Tryouts = live.rollouts.Tryouts.Describe(svc)
 	s.addWhatWaitsDoNotShow(status, svc)

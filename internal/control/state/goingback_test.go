@@ -141,6 +141,18 @@ func TestARollbackToAReleaseRejectsAWaitingFileWithTheUndoneSettings(t *testing.
 	}
 }
 
+func TestARollbackToAReleaseRejectsAWaitingFileWithTheSettingsOfOneInBetween(t *testing.T) {
+	l := New(t, 3, nil)
+	sound := shipped(l, "v1")
+	changed(l, mode("bad"))
+	changed(l, mode("worse"))
+	applyRun(l, true, mode("bad"))
+	l.Must(rollbackBy(&api.RollbackRequest{To: sound}))
+	if due := l.Svc().DueChanges(); due != nil {
+		t.Errorf("the settings return with %v", due)
+	}
+}
+
 func TestARollbackCanGoToEveryReleaseThatIsOffered(t *testing.T) {
 	l := withPasswords(t)
 	applyRun(l, false, func(run *api.Run) { run.Overrides = nil })

@@ -89,7 +89,11 @@ func changeBetween(before, after *Service) *api.RollbackPreview_Service {
 	lost := before.LostBetween(from, to)
 	change.CommitCount = uint32(len(lost))
 	for _, c := range lost[max(0, len(lost)-maxPreviewedCommits):] {
-		change.Commits = append(change.Commits, &api.RollbackPreview_Commit{Id: c.Id, Subject: c.Subject})
+		subject := c.Subject
+		if h := before.HotfixIn(to); slices.Contains(h.GetCarriers(), c.Id) {
+			subject += " (but hosts keep what it has of the hotfix " + h.Ref + ")"
+		}
+		change.Commits = append(change.Commits, &api.RollbackPreview_Commit{Id: c.Id, Subject: subject})
 	}
 	for _, bar := range slices.Backward(after.Bars) {
 		if before.Barred(bar.Build) != nil {

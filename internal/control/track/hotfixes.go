@@ -136,6 +136,8 @@ func (tr Editor) startHotfix(cmd *api.Command, id string) (*api.Rollout, error) 
 	r, err := tr.startRollout(&api.Command{By: h.By, Decided: cmd.Decided, Kind: cmd.Kind}, ship)
 	if h.Rollout = r.GetId(); err != nil {
 		h.Failure = err.Error()
+	} else if r.Release.Commit == "" {
+		r.Release.HotfixCommit = h.Commit
 	}
 	return r, nil
 }
@@ -155,6 +157,9 @@ func (tr Editor) shipOnOrder(cmd *api.Command, req *api.StartRolloutRequest) (*a
 	}
 	replaced := cmp.Or(tr.PendingHotfix(), tr.ActiveHotfix())
 	r, err := tr.startRollout(cmd, req)
+	if err == nil {
+		r.Release.HotfixCommit = tr.HotfixIn(r.Release).GetCommit()
+	}
 	if err == nil && risk != nil {
 		if replaced == tr.PendingHotfix() {
 			replaced.Failure = cmd.By + " has shipped build " + fleet.Short(build.Id) + " instead"

@@ -284,6 +284,9 @@ func (tr Editor) withdrawFault(w withdrawal, f fault) {
 	tr.rejectChanges(f.changes, w.bad, byOperator)
 	if f.allSince {
 		tr.rejectFilesWith(before.Run, w.bad, byOperator)
+		for _, between := range releases { // A later one may have replaced a value that a waiting file has again.
+			tr.rejectFilesWith(before.Run, &api.Rollout{Id: w.bad.Id, Release: between}, byOperator)
+		}
 	}
 	// The agents' first build stands for the installed ones, and every upgrade needs it.
 	if installedAgents := tr.Name() == fleet.AgentService && w.bad.Previous == nil; newBuild && !installedAgents {

@@ -26,7 +26,7 @@ func (m *Model) followVariables(e event) {
 	f.newest, f.due, f.appliedAt = maps.Clone(f.newest), maps.Clone(f.due), m.now
 	for name, value := range request.Set {
 		one := setting{"env." + name, value}
-		if f.newest != nil {
+		if f.newest != nil && !f.newest.has(one) {
 			f.edits = append(f.edits, edit{setting{one.key, f.newest[one.key]}, []string{e.By}})
 			f.newest[one.key] = value
 		}

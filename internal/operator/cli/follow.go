@@ -282,6 +282,8 @@ func describeRelease(r *api.Release) string {
 	switch {
 	case r == nil:
 		return "no build"
+	case r.HotfixCommit != "":
+		return fmt.Sprintf("build %s (commit %s, a hotfix)", short(r.Build), short(r.HotfixCommit))
 	case r.BuiltFrom != "":
 		return fmt.Sprintf("build %s (commit %s, which is %s without %s)", short(r.Build), short(r.BuiltFrom), short(r.Commit), fleet.ShortIDs(r.Without))
 	case r.Commit != "":

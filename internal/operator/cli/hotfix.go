@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -90,4 +91,16 @@ func (a *app) awaitHotfix(ctx context.Context, order *api.HotfixRequest) (*api.R
 		}
 	}
 	return nil, &exitError{ExitUnknown, fmt.Errorf("interrupted, and the hotfix goes on: see `fleetwave status %s`", order.Service)}
+}
+
+func stableOf(s *api.ServiceStatus) *api.Release {
+	return &api.Release{Build: s.StableBuild, Commit: s.StableCommit, BuiltFrom: s.StableBuiltFrom, Without: s.StableWithout, HotfixCommit: s.StableHotfixCommit}
+}
+
+// commitColumn names the commit that a release was really built from.
+func commitColumn(r *api.Release) string {
+	if r.GetHotfixCommit() != "" {
+		return short(r.HotfixCommit) + " (hotfix)"
+	}
+	return short(cmp.Or(r.GetBuiltFrom(), r.GetCommit()))
 }

@@ -62,7 +62,8 @@ func (a *app) printReport(report *api.DeliveryReport, limit int) {
 		listed = listed[:limit]
 		defer a.printf("These are the busiest of %d services. For all of them, add --limit 0.", len(report.Services))
 	}
-	t := newTable("SERVICE", "DEPLOYED", "A DAY", "COMMITS", "LEAD TIME", "FAILED", "RESTORED IN")
+	t := newTable("SERVICE", "DEPLOYED", "A DAY", "COMMITS", "LEAD TIME", "FAILED", "ROLLED BACK AFTER")
+	defer a.printf("The last column runs from a failed build's first wave until its rollback was decided. Hosts need some more time to go back.")
 	add := func(name string, f *api.DeliveryFigures) {
 		t.add(name, f.Deployments, fmt.Sprintf("%.2f", f.DeploymentsPerDay), f.LeadTime.GetCount(), describeDurations(f.LeadTime),
 			fmt.Sprintf("%d (%.1f%%)", f.RolledBack+f.Withdrawn, 100*f.FailureRate), describeDurations(f.TimeToRestore))

@@ -62,7 +62,7 @@ func historyTable(rollouts []*api.Rollout, ofOneService bool) string {
 		if r.Ending != nil {
 			took = between(r.Accepted, r.Ending.Ended)
 		}
-		build, built := short(r.Release.GetBuild()), short(cmp.Or(r.Release.GetBuiltFrom(), r.Release.GetCommit()))
+		build, built := short(r.Release.GetBuild()), commitColumn(r.Release)
 		said := withoutFigures(outcome(r)) + fleet.Suffix("; ordered because: ", r.Reason)
 		if ofOneService {
 			t.add(r.Id, build, built, briefly(r.Accepted), r.OrderedBy, took, describeRevision(r.Release), said)

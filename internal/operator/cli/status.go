@@ -89,7 +89,7 @@ func serviceTable(services []*api.ServiceStatus, problems []diagnosis.Problem, n
 			if s.Drained != nil {
 				healthy += fmt.Sprintf(", %d drained", s.Drained.Count)
 			}
-			t.add(s.Service, short(s.StableBuild), short(cmp.Or(s.StableBuiltFrom, s.StableCommit)), healthy, s.QueuedCommits, serviceState(s, problems, nowMs)+describeOldPrograms(s.Health.GetOldPrograms()))
+			t.add(s.Service, short(s.StableBuild), commitColumn(stableOf(s)), healthy, s.QueuedCommits, serviceState(s, problems, nowMs)+describeOldPrograms(s.Health.GetOldPrograms()))
 		}
 	}
 	return t
@@ -173,7 +173,7 @@ func (a *app) printService(s *api.ServiceStatus, problems []diagnosis.Problem, n
 	addData(t, s)
 	addStages(t, s.Stages)
 	if s.StableBuild != "" && len(s.Stages) == 0 {
-		t.add("Stable", describeRelease(&api.Release{Build: s.StableBuild, Commit: s.StableCommit, BuiltFrom: s.StableBuiltFrom, Without: s.StableWithout}))
+		t.add("Stable", describeRelease(stableOf(s)))
 	}
 	if s.StableBuiltFrom != "" || slices.ContainsFunc(s.Stages, func(stage *api.StageStatus) bool { return stage.StableBuiltFrom != "" }) {
 		t.add("", "A build that leaves commits out is not of the branch. Get its source with `git fetch origin '+refs/fleetwave/*:refs/fleetwave/*'`.")

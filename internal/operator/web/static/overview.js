@@ -25,6 +25,7 @@ export const attention = (services, problems) => h('div.notes', {id: 'attention'
 function runs(s) {
   const behind = s.stages.findIndex(stage => stage.stableBuild !== s.stableBuild || stage.stableCommit !== s.stableCommit);
   return [s.health?.returning && h('span.quiet', 'returning to '), s.stableCommit ? commitLink(s.stableBuiltFrom || s.stableCommit, s.service) : h('code', s.stableBuild.slice(0, 8)),
+    s.stableHotfixCommit && h('span.quiet', ' (hotfix)'),
     s.stableBuiltFrom && h('span.quiet', ` without ${count(s.stableWithout.length, 'commit')}`),
     behind > 0 && h('span.quiet', ` as far as ${s.stages[behind - 1].name}`)];
 }

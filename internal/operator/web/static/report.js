@@ -22,7 +22,7 @@ export async function deliveryReport({service, report}) {
   return h('section', {id: 'report'}, h('h2', `What ${service || 'all services'} delivered`, h('small', `since ${since}, in UTC`)),
     h('p.links', periods.map(n => n === days ? h('b', count(n, 'day')) : h('a', {href: over({report: n})}, count(n, 'day')))),
     services.length === 0 ? h('p.quiet', 'No rollout has ended in that time.') : [
-      table(['Service', 'Deployed', 'A day', 'Commits', 'Lead time', 'Failed', 'Restored in'], [
+      table(['Service', 'Deployed', 'A day', 'Commits', 'Lead time', 'Failed', 'Rolled back after'], [
         ...services.length > 1 ? [row(h('b', 'All'), total)] : [],
         ...busiest.map(f => row(h('a', {href: link({service: f.service})}, f.service), f))]),
       h('p.quiet', 'Each time is the median, with the 95th percentile in brackets.',
