@@ -102,6 +102,10 @@ func TestNoOrderMakesATriedBuildStable(t *testing.T) {
 	wantBuildOn(l, "h1", "v1")
 
 	l.Svc().Build(BuildID("pr")).ForShip = false // A builder has made it.
+	tendPins(l)
+	for range 12 {
+		l.Must(tryOrder(&api.TryRequest{Ref: "other"}))
+	}
 	rejected(l, Start("pr"), "unmerged code")
 	l.Must(succeed(opened(l, "v2"), 4))
 	if l.Do(&api.Command{By: "ann", Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{To: id}}}).Err == nil {

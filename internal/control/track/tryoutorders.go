@@ -351,15 +351,17 @@ func (tr *Track) tryoutPolicy(t *api.TryoutRecord, run *api.Run) *api.Policy {
 // checkNotOnlyTried refuses an order to ship a build that only a tryout has made.
 func (tr *Track) checkNotOnlyTried(req *api.StartRolloutRequest) error {
 	for _, t := range tr.Tryouts {
-		build := tr.Build(t.Tryout.Build)
-		if build == nil || req.Build == "" || !strings.HasPrefix(build.Id, req.Build) {
-			continue
-		}
-		hasShipped := slices.ContainsFunc(tr.Rollouts, func(r *api.Rollout) bool { return r.Release.Build == build.Id })
-		if !build.ForShip && len(build.Trees) == 0 && !hasShipped {
+		if build := t.Tryout.Build; req.Build != "" && strings.HasPrefix(build, req.Build) && tr.isOnlyTried(build) {
 			return rejection.Conflictf("build %s was made for the tryout of %s, from unmerged code: merge that, or ship it with `fleetwave hotfix`",
-				fleet.Short(build.Id), t.Tryout.Ref)
+				fleet.Short(build), t.Tryout.Ref)
 		}
 	}
 	return nil
+}
+
+// isOnlyTried reports whether a tryout's build is still kept, and neither a commit, an operator nor a hotfix has given the same bytes.
+func (tr *Track) isOnlyTried(id string) bool {
+	build := tr.Build(id)
+	return build != nil && !build.ForShip && len(build.Trees) == 0 &&
+		!slices.ContainsFunc(tr.Rollouts, func(r *api.Rollout) bool { return r.Release.Build == id })
 }

@@ -24,7 +24,7 @@ import (
 // rollback, the tryout ends. The service's own track keeps the builds, the goal, the recalls and the provisional endings of all.
 // tryoutorders.go has a tryout's life up to its start.
 
-// keptTryouts is how many stay on record after their end.
+// keptTryouts is how many stay on record after their end. So does any other without which its build could be shipped.
 const keptTryouts = 10
 
 // Tryout returns the tryout with that id, or nil.
@@ -267,7 +267,10 @@ func (tr Editor) tendTryouts() {
 		}
 	}
 	for i := len(tr.Tryouts) - keptTryouts - 1; i >= 0; i-- {
-		if t := tr.Tryouts[i]; fleet.TryoutHasEnded(t.Tryout) && tr.PinOf(t) == nil {
+		t := tr.Tryouts[i]
+		sameBuild := func(later *api.TryoutRecord) bool { return later.Tryout.Build == t.Tryout.Build }
+		guardsBuild := !slices.ContainsFunc(tr.Tryouts[i+1:], sameBuild) && tr.isOnlyTried(t.Tryout.Build)
+		if fleet.TryoutHasEnded(t.Tryout) && tr.PinOf(t) == nil && !guardsBuild {
 			tr.Tryouts = slices.Delete(tr.Tryouts, i, i+1)
 		}
 	}
