@@ -98,7 +98,9 @@ type SingleRun struct {
 	Result     SingleRun_Result `protobuf:"varint,7,opt,name=result,proto3,enum=fleetwave.v1.SingleRun_Result" json:"result,omitempty"`
 	ResolvedBy string           `protobuf:"bytes,8,opt,name=resolved_by,json=resolvedBy,proto3" json:"resolved_by,omitempty"`
 	// It stands for any number of runs whose records a restore may have lost. Build and commit are those of the last that hosts had heard of.
-	Lost          bool `protobuf:"varint,9,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost bool `protobuf:"varint,9,opt,name=lost,proto3" json:"lost,omitempty"`
+	// It has not been started. Its commit brings back a build that has run before, and another has run since.
+	Repeats       bool `protobuf:"varint,10,opt,name=repeats,proto3" json:"repeats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +194,13 @@ func (x *SingleRun) GetResolvedBy() string {
 func (x *SingleRun) GetLost() bool {
 	if x != nil {
 		return x.Lost
+	}
+	return false
+}
+
+func (x *SingleRun) GetRepeats() bool {
+	if x != nil {
+		return x.Repeats
 	}
 	return false
 }
@@ -350,7 +359,7 @@ var File_once_proto protoreflect.FileDescriptor
 const file_once_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"once.proto\x12\ffleetwave.v1\"\x87\x03\n" +
+	"once.proto\x12\ffleetwave.v1\"\xa1\x03\n" +
 	"\tSingleRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12\x16\n" +
@@ -362,7 +371,9 @@ const file_once_proto_rawDesc = "" +
 	"\x06result\x18\a \x01(\x0e2\x1e.fleetwave.v1.SingleRun.ResultR\x06result\x12\x1f\n" +
 	"\vresolved_by\x18\b \x01(\tR\n" +
 	"resolvedBy\x12\x12\n" +
-	"\x04lost\x18\t \x01(\bR\x04lost\"\x81\x01\n" +
+	"\x04lost\x18\t \x01(\bR\x04lost\x12\x18\n" +
+	"\arepeats\x18\n" +
+	" \x01(\bR\arepeats\"\x81\x01\n" +
 	"\x06Result\x12\x16\n" +
 	"\x12RESULT_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vRESULT_DONE\x10\x01\x12\x11\n" +

@@ -82,3 +82,9 @@ The rules for a restore became smaller, since commits now take turns. `--done --
 So the order need not wait for builds, and the record needs no list of builds that lost runs may have had. It is never guessed from the hosts' goal, which only gives a hint.
 
 The rollback of such a service is refused. It used to succeed and start nothing, which read as if the migration had been undone.
+
+## Bytes that come back
+
+Let three commits add an index, drop it and add it again. The third has the bytes of the first, so it was called live without a run, and later services met a schema with no index.
+To run it is no safer: a plain revert of the second has the same bytes, and would repeat a migration that nobody asked for. So only the bytes of the last run pass by themselves.
+For older ones the rollout ends before any permit, and the run waits for `resolve` like one with an unknown outcome. A folder that is shipped again still passes, since `ship` tells its person so.

@@ -41,7 +41,7 @@ func CheckEarlier(s *api.Service, find func(name string) *api.Service) error {
 	for _, name := range s.After {
 		switch earlier := find(name); {
 		case earlier == nil:
-			return fmt.Errorf("%s is to come after %s, and no service has that name: apply that one first", s.Name, name)
+			return NoSuchEarlier(s.Name, name)
 		case earlier.Source == nil:
 			return fmt.Errorf("%s cannot come after %s, which has no source and so no commits to wait for", s.Name, name)
 		case !SameBranch(s.Source, earlier.Source):
@@ -49,6 +49,11 @@ func CheckEarlier(s *api.Service, find func(name string) *api.Service) error {
 		}
 	}
 	return checkNoCircle(s, find)
+}
+
+// NoSuchEarlier is the error for a name in a service's `after` that no service has.
+func NoSuchEarlier(service, name string) error {
+	return fmt.Errorf("%s is to come after %s, and no service has that name: apply that one first", service, name)
 }
 
 func checkNoCircle(s *api.Service, find func(string) *api.Service) error {

@@ -77,6 +77,10 @@ func DescribeSingleRun(run *api.SingleRun) string {
 	what := fmt.Sprintf("the run of build %s on %s", Short(run.Build), run.Host)
 	if run.Lost {
 		what = "any run that a restore has lost"
+	} else if run.Repeats && Unresolved(run) {
+		return fmt.Sprintf("commit %s has the very bytes of an earlier run, which another has followed", Short(run.Commit))
+	} else if run.Repeats {
+		what = "the run of commit " + Short(run.Commit)
 	} else if run.Commit != "" {
 		what = fmt.Sprintf("the run of commit %s on %s", Short(run.Commit), run.Host)
 	}
@@ -100,6 +104,9 @@ func HowToResolve(service string, run *api.SingleRun) string {
 	if run.Lost {
 		return fmt.Sprintf("`fleetwave resolve %s -m WHY`, with `--done --through COMMIT` for the newest commit whose work is done%s, "+
 			"or with --retry if none has run since the backup", service, Suffix("; hosts last heard of a run of ", Short(run.Commit)))
+	}
+	if run.Repeats {
+		return fmt.Sprintf("`fleetwave resolve %s -m WHY`, with --retry to run those bytes again, or --done if there is nothing to do", service)
 	}
 	return fmt.Sprintf("`fleetwave resolve %s -m WHY`, with --done if its work is done, --retry if it may run again, "+
 		"or --skip to leave its work to the next commit", service)

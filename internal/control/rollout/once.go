@@ -55,6 +55,9 @@ func (p *progress) prepareRun() Decision {
 	switch {
 	case p.svc.HasRun(p.Release):
 		return p.succeedOnce(roaring.New())
+	case p.svc.MustAskToRepeat(p.Release):
+		p.fail(api.Cause_CAUSE_RUN_UNKNOWN, "it was not started")
+		return Decision{}
 	case len(p.Waves) == 0 && p.svc.Build(p.Release.Build).GetReady() == nil:
 		return Decision{Wait: Waitf("its build to be in stores of two regions")}
 	case len(p.Waves) == 0:

@@ -97,6 +97,30 @@ func TestASkippedRunIsNotRepeatedByACommitWithItsBytes(t *testing.T) {
 	}
 }
 
+func TestAPersonSaysWhetherBytesThatComeBackRunAgain(t *testing.T) {
+	for _, result := range []api.SingleRun_Result{api.SingleRun_RESULT_TO_RETRY, api.SingleRun_RESULT_DONE} {
+		l := newMigrations(t)
+		l.Merge("b", "again", "same")
+		l.Built("b")
+		l.BuiltAs("again", "a")
+		l.BuiltAs("same", "a")
+		l.Must(succeed(permitted(l, "b"), 1))
+
+		asking := l.Must(departure(l, "again")).Rollout
+		l.Must(open(asking, 0))
+		rejected(l, permitOf(asking), "has had its one permit")
+		rejected(l, succeed(asking, 0), "no host has proved")
+		l.Must(&api.Command{Kind: &api.Command_Fail{Fail: &api.Fail{Rollout: asking, Cause: api.Cause_CAUSE_RUN_UNKNOWN}}})
+		rejected(l, departure(l, "again"), "the very bytes of an earlier run")
+		if l.Must(resolveOf(asking, result, "")); result == api.SingleRun_RESULT_DONE {
+			succeedWithoutARun(l, "again")
+		} else {
+			l.Must(succeed(permitted(l, "again"), 1))
+		}
+		succeedWithoutARun(l, "same")
+	}
+}
+
 func TestNothingButItsCommitsRunsOnAServiceWithOnce(t *testing.T) {
 	l := newMigrations(t)
 	rejected(l, rollback(), "no rollback can undo")

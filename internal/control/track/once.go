@@ -29,10 +29,24 @@ const (
 
 // HasRun reports whether the run of a release's code is done. Its rollout then succeeds without starting it.
 func (tr *Track) HasRun(release *api.Release) bool {
-	return tr.CommitByID(release.Commit).GetWaiver().GetDone() || slices.ContainsFunc(namesOfCode(release), func(name string) bool {
-		_, _, found := tr.findDone(name)
-		return found
-	})
+	return tr.CommitByID(release.Commit).GetWaiver().GetDone() || tr.isDone(release.Commit) || tr.isDone(release.Build) && !tr.bringsBack(release)
+}
+
+// bringsBack reports whether a new commit has the bytes of a run that another has followed. It may be a revert, which must not run, or be
+// meant to do again what the other has undone.
+func (tr *Track) bringsBack(release *api.Release) bool {
+	return release.Commit != "" && tr.isDone(release.Build) && tr.Stable() != nil && tr.Stable().Build != release.Build
+}
+
+// MustAskToRepeat reports whether a person has yet to say if such a commit is to run.
+func (tr *Track) MustAskToRepeat(release *api.Release) bool {
+	mayRepeat := tr.SingleRun.GetResult() == api.SingleRun_RESULT_TO_RETRY && tr.SingleRun.Build == release.Build
+	return tr.RunsOnce() && tr.PermittedRun() == nil && tr.bringsBack(release) && !tr.HasRun(release) && !mayRepeat
+}
+
+func (tr *Track) isDone(name string) bool {
+	_, _, found := tr.findDone(name)
+	return found
 }
 
 // namesOfCode returns a release's build, and its commit if it has one, since building that again may give other bytes.
@@ -140,7 +154,7 @@ func (tr Editor) permitRun(offer *api.SingleRun) error {
 		return err
 	case !tr.RunsOnce() || len(r.Waves) == 0 || !fleet.Hosts(r.CountedHosts).Contains(offer.HostNumber) || tr.DueRollback != nil:
 		return rejection.Conflictf("rollout %s has no run to give to that host", r.Id)
-	case tr.AwaitsResolve() || tr.PermittedRun() != nil || tr.HasRun(r.Release):
+	case tr.AwaitsResolve() || tr.PermittedRun() != nil || tr.HasRun(r.Release) || tr.MustAskToRepeat(r.Release):
 		return rejection.Conflictf("build %s has had its one permit", fleet.Short(r.Release.Build))
 	}
 	tr.SingleRun = &api.SingleRun{
@@ -177,6 +191,9 @@ func (tr Editor) succeedOnce(cmd *api.Command, proven *roaring.Bitmap) error {
 func (tr Editor) endSingleRun(ending *api.Ending) {
 	if tr.RunsOnce() {
 		tr.Recalls = nil // There is nothing to go back to.
+	}
+	if r := tr.Running(); ending.Cause == api.Cause_CAUSE_RUN_UNKNOWN && tr.MustAskToRepeat(r.Release) {
+		tr.SingleRun = &api.SingleRun{Id: r.Id, Build: r.Release.Build, Commit: r.Release.Commit, Repeats: true}
 	}
 	if tr.PermittedRun() == nil {
 		return

@@ -422,7 +422,8 @@ func (tr Editor) fail(cmd *api.Command, failure *api.Fail) error {
 		if failure.Repeatable && cause == api.Cause_CAUSE_DEADLINE {
 			tr.giveWay(r)
 		}
-	case (cause == api.Cause_CAUSE_RUN_FAILED || cause == api.Cause_CAUSE_RUN_UNKNOWN) && tr.PermittedRun() != nil:
+	case (cause == api.Cause_CAUSE_RUN_FAILED || cause == api.Cause_CAUSE_RUN_UNKNOWN) && tr.PermittedRun() != nil,
+		cause == api.Cause_CAUSE_RUN_UNKNOWN && tr.MustAskToRepeat(r.Release):
 		tr.EndRolledBack(cmd.Decided, cause, failure.Reason)
 	case cause == api.Cause_CAUSE_OVERTAKEN && (tr.BuildLost(r) || tr.CarriesDroppedCommit(r) || tr.ReplacedLostSecret(r) != ""):
 		tr.EndRolledBack(cmd.Decided, cause, failure.Reason)

@@ -14,6 +14,7 @@ const (
 	SingleRuns      = "single runs"
 	UnknownOutcomes = "single runs with an unknown outcome"
 	SkippedRuns     = "orders to skip a single run"
+	RepeatedBuilds  = "commits that brought back the bytes of an earlier run"
 )
 
 // A runChecker holds a chain's migration to its promise, "once": no build starts twice and no commit goes without its run, unless a
@@ -55,7 +56,9 @@ func (k *runChecker) committed(svc *state.Service, cmd *api.Command) {
 		}
 	case *api.Command_Fail:
 		exitedWell := func(r *singleRun) bool { return r.rollout == kind.Fail.Rollout && r.done }
-		if cause := kind.Fail.Cause; cause == api.Cause_CAUSE_RUN_UNKNOWN {
+		if cause := kind.Fail.Cause; cause == api.Cause_CAUSE_RUN_UNKNOWN && svc.SingleRun.Repeats {
+			k.c.counts[RepeatedBuilds]++
+		} else if cause == api.Cause_CAUSE_RUN_UNKNOWN {
 			k.c.counts[UnknownOutcomes]++
 		} else if cause == api.Cause_CAUSE_RUN_FAILED && slices.ContainsFunc(k.runs[svc.SingleRun.Build], exitedWell) {
 			k.c.violate("once", "the run of rollout %s exited with 0, and is said to have failed", kind.Fail.Rollout)
@@ -71,6 +74,11 @@ func (k *runChecker) noteResolve(svc *state.Service, order *api.ResolveRequest) 
 		k.resolved[order.Run], through = order.Result, svc.SingleRun.Commit
 		k.calledDone[svc.SingleRun.Build] = order.Result == api.SingleRun_RESULT_DONE
 	}
+	if order.Run != "" && svc.SingleRun.Repeats && order.Result == api.SingleRun_RESULT_TO_RETRY {
+		for _, earlier := range k.runs[svc.SingleRun.Build] {
+			k.resolved[earlier.rollout] = order.Result
+		}
+	}
 	if order.Result == api.SingleRun_RESULT_SKIPPED {
 		k.c.counts[SkippedRuns]++
 		k.skipped[k.c.source.commits[through]] = true
@@ -81,6 +89,10 @@ func (k *runChecker) noteResolve(svc *state.Service, order *api.ResolveRequest) 
 func (k *runChecker) checkSuccess(r *api.Rollout) {
 	if !k.isDone(r.Release.Build) {
 		k.c.violate("once", "rollout %s has succeeded, and its migration has never exited with 0", r.Id)
+	}
+	ranNow := slices.ContainsFunc(k.runs[r.Release.Build], func(run *singleRun) bool { return run.rollout == r.Id })
+	if r.Previous != nil && r.Previous.Build != r.Release.Build && !ranNow && !k.calledDone[r.Release.Build] {
+		k.c.violate("once", "rollout %s has succeeded without a run, although another build has run since its own", r.Id)
 	}
 	has := k.c.source.buildOf[r.Release.Build].changes
 	for _, change := range without(has, k.had) {

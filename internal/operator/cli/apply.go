@@ -68,6 +68,11 @@ func (a *app) applyCommand() *cobra.Command {
 			}
 			applications[i].key = ownKey
 		}
+		if len(services) > 1 && !applications[0].repeated {
+			if err := a.checkEarlierExist(ctx, services); err != nil {
+				return refusedError(err)
+			}
+		}
 		for i, next := range applications {
 			request := &api.ApplyServiceRequest{
 				Key: next.key, Service: next.service, Retry: retry, RollOut: !hold, KeepOthersChanges: !takeBack, GroupDigest: digest,

@@ -86,6 +86,7 @@ func (a *app) planCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			all := slices.Clone(services)
 			services = slices.DeleteFunc(services, func(s *api.Service) bool { return only != "" && s.Name != only })
 			if len(services) == 0 && only != "" {
 				return usageError("%s has no service called %s", args[0], only)
@@ -93,6 +94,9 @@ func (a *app) planCommand() *cobra.Command {
 				return usageError("%s has several services, and a program belongs to one: name it with --service, or leave out %s", args[0], args[1])
 			}
 			if err := a.connect(); err != nil {
+				return err
+			}
+			if err := a.checkEarlierExist(ctx, all); err != nil {
 				return err
 			}
 			plans, err := a.planAll(ctx, services)

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strings"
 
+	"connectrpc.com/connect"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -106,6 +108,23 @@ func describeLoss(change *api.RollbackPreview_Service) string {
 		text += " and " + count(change.CommitCount-1, "older one")
 	}
 	return text + fleet.Suffix(", with the hotfix ", change.Hotfix) + fleet.Suffix(", and its newer settings: ", strings.Join(change.Settings, ", "))
+}
+
+// checkEarlierExist refuses a file whose `after` names a service that neither the file nor the fleet has.
+func (a *app) checkEarlierExist(ctx context.Context, services []*api.Service) error {
+	known := map[string]bool{}
+	for _, s := range services { // The earliest come first.
+		for _, name := range s.After {
+			if !known[name] {
+				if _, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: name}); connect.CodeOf(err) == connect.CodeNotFound {
+					return fleet.NoSuchEarlier(s.Name, name)
+				}
+			}
+			known[name] = true
+		}
+		known[s.Name] = true
+	}
+	return nil
 }
 
 // addOrder says which services a service comes after, and which after it.
