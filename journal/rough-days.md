@@ -88,9 +88,9 @@ trees fewer builders". Cells list the seeds 101, 102 and 103, and a dash is a ru
 
 In none of these runs was a sound commit held, reverted or overtaken, and no counted host ran a bad build. Only `rough-services` reverted any culprit, 5 of 26.
 
-The 2,748 s came from five bad commits among 16. The round of the first, 207, was stopped after 18 s, and it went back into the line. So the controls of the next two rounds had its fault, and it was With that mended, the three seeds gave 1,292, 1,204 and 1,241 s, and no sound commit took over 1,320 s. The seed 103 is no longer a new one.
+The 2,748 s came from five bad commits among 16. The round of the first, 207, was stopped after 18 s, and it went back into the line. So the controls of the next two rounds had its fault, and it was
 12 minutes until its own next round. Three seeds are evidently too few to bound the worst case of a cluster.
-The cause was mended by "Let a probe's failure stand if it cannot be run again". That made 103 a seed that had been tuned to, so four new ones were played, 104 to 107. They gave
+The cause was mended by "Let a probe's failure stand if it cannot be run again". The three seeds then gave 1,292, 1,204 and 1,241 s, and no sound commit took over 1,320 s. That made 103 a seed that had been tuned to, so four new ones were played, 104 to 107. They gave
 1,218, 1,184, 1,167 and **1,268** s, with no sound commit over 1,279 s and 1.58 to 1.67 builds for each commit.
 
 A run of `rough` takes about four minutes and 1 to 2 GB. Three of `corvane-rough-hour` at once took 19 minutes on busy cores, and 6 GB. In `rough-services` the checker takes five minutes more, which has not been looked into.
@@ -111,6 +111,10 @@ within 5% in the median, and 15.2% low in the slowest 1%, just outside the 15% t
 
 That run was not ok, for two reasons. The checker allows a commit two thirds of the deadline, which at 90 s is under the floor, so the file now has 270. And minutes after the last sound commit had shipped, the computer ran out of
 memory and stalled, so that requests failed. `rough-hour-tenth.yaml`, with the whole fleet and all 600 commits, was stopped after 13 minutes on 32 cores, and left no figures.
+
+The small file was played again with the seed 311, before [hearings](hearings.md), on four cores of a computer whose load was over 100. It was ok, and both held the same four commits. But the median was 96 s against the simulator's 79, and the slowest 1% 174 s against 112.
+A real build took 33 s in place of 31, a rollout 17 s in place of 15, and a round waited 4 s for its builder. The tail was the commits behind one bad one, whose tree was built a whole build later.
+The load makes those figures say little about the simulator. The run also showed why such runs last so long: rounds for reverts went on, one at a time, for 14 minutes after the last merge.
 
 ## Other kinds of day
 
