@@ -197,7 +197,7 @@ func (br *Branch) runToShow(e *judge.Entry) *api.CanaryRun {
 // lost to new builds on two hosts is at most the likely culprit.
 func (br *Branch) accusation(e *judge.Entry) (because string, provedBy []string) {
 	switch t := e.Trial; {
-	case e.HeldByWaves() && len(t.LostOn) == 0 && t.LostInARow > 0:
+	case e.HeldByWaves() && len(t.LostOn) == 0 && t.PassedInARow == 0:
 		return "it is the likely culprit: the branch without it succeeded, and " + t.LastLost.Suspect.Failure, nil
 	case e.Named && !t.OnHosts:
 		return "it broke the build: it " + fleet.Losses(t), t.LostOn

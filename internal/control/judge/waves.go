@@ -34,6 +34,7 @@ func LoseInWaves(trial *api.Trial, rejected *Entry, stable *api.Release, now *ap
 	}
 	t.OnHosts, t.Began, t.LostInWaves = true, cmp.Or(t.Began, bar.Made), true
 	t, _ = End(t, t.Open.Number, api.Round_OUTCOME_LOST, 0, now)
+	t.LostInARow = 0 // Only rounds that were built anew count towards a revert.
 	return t
 }
 

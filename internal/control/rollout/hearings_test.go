@@ -121,6 +121,38 @@ func TestAHearingDoesNotCountWithoutACommitThatHasBeenFreedSince(t *testing.T) {
 	}
 }
 
+func TestOneBuilderDoesNotMakeBothOwnRoundsOfAHearing(t *testing.T) {
+	f := newCourt(t)
+	f.afterStep = func() { // The builders do not say how many builds they can run, and the first always asks first.
+		f.running = slices.DeleteFunc(f.running, func(j *farmJob) bool {
+			if f.leader.ExtendClaim(f.Stamp(), j.builder, service, j.Job) && f.Time < j.ends {
+				return false
+			}
+			f.finish(j.builder, j.ClaimCommitResponse)
+			return true
+		})
+		for _, builder := range []string{"first", "second"} {
+			if job := f.leader.Claim(f.Stamp(), builder); job != nil {
+				f.running = append(f.running, &farmJob{job, builder, f.Time + slowBuild})
+			}
+		}
+	}
+	f.merge("bad")
+	var builders []string
+	f.runUntil("both rounds", func() bool {
+		builders = nil
+		for _, j := range f.running {
+			if _, ofRound := judge.CommitOf(j.Job); ofRound && len(f.openInHearing("bad")) == 2 {
+				builders = append(builders, j.builder)
+			}
+		}
+		return len(builders) == 2
+	})
+	if builders[0] == builders[1] {
+		t.Errorf("%s makes both", builders[0])
+	}
+}
+
 func TestAQuietBranchIsTriedToItsTipAfterAHearing(t *testing.T) {
 	f := newCourt(t)
 	f.failsWhen(func(t tree) bool { return t.has("broken") && !t.has("fix") })

@@ -62,6 +62,16 @@ func TestADependantThatIsNoFixCostsOneRollout(t *testing.T) {
 	}
 }
 
+func TestALossInAWaveIsNotOneOfTheTwoThatARevertTakes(t *testing.T) {
+	w := heavyWorld(t)
+	w.failsOn = func(_ *host, t tree) bool { return t.has("heavy") }
+	w.merge("c")
+	w.runUntil("its revert", func() bool { return w.reverted != nil })
+	if trial := w.Svc().CommitByID("heavy").Trial; trial.Losses < 3 {
+		t.Errorf("its trial is %v", trial)
+	}
+}
+
 func TestOneOutageInAWaveHasNobodyHeld(t *testing.T) {
 	w := newWorld(t)
 	w.failsOn = func(h *host, t tree) bool { return t.has("a") && !t.has("b") && !w.isCanary(h) }
