@@ -127,3 +127,8 @@ The last two were found by playing the checks from outside on four cores, packed
 
 The script `forge-statuses` waits until `status` no longer shows the forge's 502. In one run the stable commit was f2015022ce26, which has those digits, so the wait
 never ended, although the warning had gone. The script now looks for 502 as a whole word.
+
+## A quiet branch that counted as busy
+
+The check `webhooks-and-a-forge` waited in vain for a revert, which had gone to a pull request. A frozen leader had made one round take 7.8 s, so four tries covered the branch's whole history,
+with exactly the eight pushes that make a branch busy. Two of them were the service's first commit and a revert of Fleetwave's own. Neither counts any more (`TestOnlyPeoplesPushesMakeABranchBusy`).

@@ -282,7 +282,7 @@ func (w *walk) wasBusyBefore(e *Entry, until int64) bool {
 	for _, c := range slices.Backward(w.Remembered) {
 		if seen := c.Seen.GetFleetMs(); seen <= until-4*quarter {
 			break
-		} else if seen < later && !isPassedOver(c) {
+		} else if seen < later && w.isPush(c) {
 			pushes[(until-seen)/quarter]++
 			later = seen
 		}

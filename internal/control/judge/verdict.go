@@ -114,11 +114,17 @@ func (w *walk) wasBusyUntil(round *api.Round) bool {
 	try := 2 * (end - round.GetBegan().GetFleetMs())
 	pushes, overtaken := map[int64]bool{}, map[int64]bool{}
 	for c := w.Commits[len(w.Commits)-1]; c != nil && c.Seen.GetFleetMs() > end-roundsToCatchUp*try; c = w.Find(w.Before(c)) {
-		if seen := c.Seen.GetFleetMs(); seen <= end && !c.Ignored {
+		if seen := c.Seen.GetFleetMs(); seen <= end && w.isPush(c) {
 			pushes[seen], overtaken[(end-seen)/try] = true, true
 		}
 	}
 	return len(overtaken) == roundsToCatchUp && len(pushes) >= 2*roundsToCatchUp
+}
+
+// isPush reports whether a commit shows that people are at work on the branch. The first that was seen of it does not, nor a revert of Fleetwave's.
+func (b *Branch) isPush(c *api.Commit) bool {
+	isOurs := slices.ContainsFunc(c.Reverts, func(id string) bool { return b.Find(id).GetRevert().GetCommit() == c.Id })
+	return !isPassedOver(c) && c.Seq > 1 && !isOurs
 }
 
 // AwaitsTip reports whether a culprit may be reverted only on top of commits that it has been tried with.

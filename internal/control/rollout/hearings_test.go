@@ -123,7 +123,7 @@ func TestAHearingDoesNotCountWithoutACommitThatHasBeenFreedSince(t *testing.T) {
 
 func TestOneBuilderDoesNotMakeBothOwnRoundsOfAHearing(t *testing.T) {
 	f := newCourt(t)
-	f.afterStep = func() { // The builders do not say how many builds they can run, and the first always asks first.
+	f.afterStep = func() { // The builders do not say how many builds they can run, and always ask in the same order.
 		f.running = slices.DeleteFunc(f.running, func(j *farmJob) bool {
 			if f.leader.ExtendClaim(f.Stamp(), j.builder, service, j.Job) && f.Time < j.ends {
 				return false
@@ -131,7 +131,8 @@ func TestOneBuilderDoesNotMakeBothOwnRoundsOfAHearing(t *testing.T) {
 			f.finish(j.builder, j.ClaimCommitResponse)
 			return true
 		})
-		for _, builder := range []string{"first", "second"} {
+		for i := range 10 {
+			builder := fmt.Sprint("builder-", i)
 			if job := f.leader.Claim(f.Stamp(), builder); job != nil {
 				f.running = append(f.running, &farmJob{job, builder, f.Time + slowBuild})
 			}
