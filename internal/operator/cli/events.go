@@ -109,7 +109,7 @@ func (l *eventList) keepFollowing(ctx context.Context, cursor *api.EventCursor) 
 
 func (l *eventList) print(list *api.ListEventsResponse) {
 	if len(list.RelaysMissing) > 0 && !slices.Equal(list.RelaysMissing, l.missing) {
-		l.notef("Warning: what has happened on some hosts is missing, because these relays do not answer: %s.", strings.Join(list.RelaysMissing, ", "))
+		l.notef("Warning: what has happened on some hosts is missing, because these relays do not answer: %s.", someNames(list.RelaysMissing))
 	}
 	l.missing = list.RelaysMissing
 	for _, e := range list.Events {
