@@ -27,7 +27,7 @@ type RestartRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Service string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
-	// Without it, the order is for all of the service's hosts. Canaries and pinned hosts are always left out.
+	// Without it, the order is for all of the service's hosts. Canaries, and pinned or drained hosts, are left out.
 	Hosts  *Selector `protobuf:"bytes,3,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	Reason string    `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Only drop the restart that is waiting for another rollout to end.
