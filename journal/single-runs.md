@@ -88,3 +88,6 @@ The rollback of such a service is refused. It used to succeed and start nothing,
 Let three commits add an index, drop it and add it again. The third has the bytes of the first, so it was called live without a run, and later services met a schema with no index.
 To run it is no safer: a plain revert of the second has the same bytes, and would repeat a migration that nobody asked for. So only the bytes of the last run pass by themselves.
 For older ones the rollout ends before any permit, and the run waits for `resolve` like one with an unknown outcome. A folder that is shipped again still passes, since `ship` tells its person so.
+
+Seed 1020 of `explore --with order` then showed another way to skip a run. A commit was reverted before it had run, and shipped with its revert. A force push dropped the revert, and the next commit carried it.
+Such a commit now goes back into the queue.

@@ -259,6 +259,9 @@ func (br Editor) noteReverts(revert *api.Commit) {
 func (br Editor) forgetDroppedReverts() {
 	for _, c := range br.Commits {
 		if c.RevertedBy != "" && br.CommitByID(c.RevertedBy).GetDropped() {
+			if br.RunsOnce() && !c.Dropped && c.ShippedIn == br.CommitByID(c.RevertedBy).ShippedIn {
+				c.ShippedIn = "" // It went out only with its revert, so it has yet to have its run.
+			}
 			if c.ShippedIn == "" && !c.Dropped && !fleet.HoldsCommits(br.Spec.Source) {
 				br.ShippedSeq = min(br.ShippedSeq, c.Seq-1)
 			}

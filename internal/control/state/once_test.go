@@ -121,6 +121,19 @@ func TestAPersonSaysWhetherBytesThatComeBackRunAgain(t *testing.T) {
 	}
 }
 
+func TestACommitRunsInItsTurnIfAForcePushDropsTheRevertThatSparedIt(t *testing.T) {
+	l := newMigrations(t)
+	l.Merge("b")
+	observe(l, &api.Commit{Id: "undo", Reverts: []string{"b"}})
+	l.BuiltAs("undo", "a")
+	succeedWithoutARun(l, "undo")
+
+	forcePush(l, "b", &api.Commit{Id: "c"})
+	if next := l.Svc().NextToRun(); next == nil || next.Id != "b" {
+		t.Errorf("the next to run is %v", next)
+	}
+}
+
 func TestNothingButItsCommitsRunsOnAServiceWithOnce(t *testing.T) {
 	l := newMigrations(t)
 	rejected(l, rollback(), "no rollback can undo")
