@@ -196,9 +196,11 @@ func deadCanaries(s *api.ServiceStatus) []Problem {
 
 // badCommits returns the commits that a person must fix. Those that Fleetwave is trying or reverting need nobody.
 func badCommits(s *api.ServiceStatus) (problems []Problem) {
+	// With run.once a fix alone ships nothing, and the train's wait says what does.
+	waitSaysMore := s.RunsOnce && s.NeedsFix && !running(s) && s.WaitingFor != ""
 	for _, c := range s.Culprits {
 		fixIsRollingOut := running(s) && s.Rollout.ToSeq > c.Seq && !s.NeedsFix
-		if c.RevertedBy != "" || c.Revert != nil && c.Revert.Refusal == "" || fixIsRollingOut {
+		if c.RevertedBy != "" || c.Revert != nil && c.Revert.Refusal == "" || fixIsRollingOut || waitSaysMore {
 			continue
 		}
 		problems = append(problems, Problem{
