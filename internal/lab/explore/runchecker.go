@@ -27,6 +27,8 @@ type runChecker struct {
 	// calledDone has the builds that a person has said are done, and skipped the commits that one has passed over.
 	calledDone map[string]bool
 	skipped    map[*commit]bool
+	// wasLive has the commits of all successes. A force push can go back to one, which must not run again.
+	wasLive map[string]bool
 	// had is what the last success had.
 	had []*commit
 }
@@ -39,6 +41,7 @@ type singleRun struct {
 func newRunChecker(c *chain) *runChecker {
 	return &runChecker{
 		c: c, runs: map[string][]*singleRun{}, resolved: map[string]api.SingleRun_Result{}, calledDone: map[string]bool{}, skipped: map[*commit]bool{},
+		wasLive: map[string]bool{},
 	}
 }
 
@@ -91,7 +94,7 @@ func (k *runChecker) checkSuccess(r *api.Rollout) {
 		k.c.violate("once", "rollout %s has succeeded, and its migration has never exited with 0", r.Id)
 	}
 	ranNow := slices.ContainsFunc(k.runs[r.Release.Build], func(run *singleRun) bool { return run.rollout == r.Id })
-	if r.Previous != nil && r.Previous.Build != r.Release.Build && !ranNow && !k.calledDone[r.Release.Build] {
+	if r.Previous != nil && r.Previous.Build != r.Release.Build && !ranNow && !k.calledDone[r.Release.Build] && !k.wasLive[r.Release.Commit] {
 		k.c.violate("once", "rollout %s has succeeded without a run, although another build has run since its own", r.Id)
 	}
 	has := k.c.source.buildOf[r.Release.Build].changes
@@ -101,7 +104,7 @@ func (k *runChecker) checkSuccess(r *api.Rollout) {
 			k.c.violate("once", "rollout %s makes %s live, whose migration has not run and has not been skipped", r.Id, change.id)
 		}
 	}
-	k.had = has
+	k.had, k.wasLive[r.Release.Commit] = has, true
 }
 
 // hasHadItsRun reports whether a build is done whose newest change is this one.
