@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -41,11 +42,11 @@ func smallFleet(t *testing.T) *loadedFleet {
 	return f
 }
 
-func (f *loadedFleet) awaitOutput(t *testing.T, want string, args ...string) (output string) {
+func (f *loadedFleet) awaitOutput(t *testing.T, pattern string, args ...string) (output string) {
 	t.Helper()
-	eventually(t, "fleetwave "+args[0]+" says "+want, func() bool {
+	eventually(t, "fleetwave "+args[0]+" says "+pattern, func() bool {
 		output, _ = f.command(t.Context(), args...)
-		return strings.Contains(output, want)
+		return regexp.MustCompile(pattern).MatchString(output)
 	})
 	return output
 }
@@ -63,7 +64,7 @@ func TestABuildWhoseRequestsFailIsRolledBackUnlessVerdictsAreOnlyObserved(t *tes
 	must(t, f.apply(t.Context(), "rollout: {waves: [40, 100], bake: 5m, traffic: {mode: observe, warm_up: 1s}}"))
 	go f.ship(t.Context(), Behaviour{Name: "observed", Failing: 0.5})
 	f.awaitOutput(t, "baking", "status", service)
-	f.awaitOutput(t, "bad: failed", "status", service)
+	f.awaitOutput(t, `(?ms)^Traffic +[^\n]*\bbad$.*^so far +failed `, "status", service)
 	_, err = f.command(t.Context(), "promote", service)
 	must(t, err)
 	if shown := f.awaitOutput(t, "wave 2 opened", "show", service); !strings.Contains(shown, "traffic: ") {
