@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plays large fleets with `fleetwave-lab swell`, side by side on cores of their own, and prints each one's main figures on one line.
+"""Plays large fleets with `fleetwave-lab swell`, side by side, and prints each one's main figures on one line.
 
 All three together need 32 cores and 64 GB. A fleet that runs out of time prints the figures that it has.
 """
@@ -13,11 +13,10 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-# Each fleet's cores and flags.
 FLEETS = {
-    "million": ("0-17", "--hosts=1000000 --phases=idle,leader,missing"),
-    "services": ("18-25", "--hosts=40000 --services=5000 --phases=commits,idle"),
-    "everywhere": ("26-31", "--hosts=120000 --everywhere=10 --phases=everywhere,idle,leader"),
+    "million": "--hosts=1000000 --phases=idle,leader,missing",
+    "services": "--hosts=40000 --services=5000 --phases=commits,idle",
+    "everywhere": "--hosts=120000 --everywhere=10 --phases=everywhere,idle,leader",
 }
 # The short name of each figure, by words of its description.
 FIGURES = {
@@ -51,10 +50,8 @@ def summary(output: str) -> str:
 
 
 def play(name: str, options: argparse.Namespace) -> bool:
-    cores, flags = FLEETS[name]
-    lab = [str(options.bin / "fleetwave-lab"), "swell", "--stand-ins", "--watchers=100", "--data=/dev/shm", f"--out=out/{name}", *flags.split()]
-    limits = ["timeout", str(options.seconds), "taskset", "--cpu-list", options.cores or cores]
-    ran = subprocess.run([*limits, *lab], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    lab = [str(options.bin / "fleetwave-lab"), "swell", "--stand-ins", "--watchers=100", "--data=/dev/shm", f"--out=out/{name}", *FLEETS[name].split()]
+    ran = subprocess.run(["timeout", str(options.seconds), *lab], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     Path(f"out/{name}.txt").write_text(ran.stdout)
     print(name, summary(ran.stdout), flush=True)
     return ran.returncode == 0
@@ -64,7 +61,6 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("bin", type=Path, help="the folder with the binaries")
     parser.add_argument("--fleets", nargs="+", choices=FLEETS, default=list(FLEETS))
-    parser.add_argument("--cores", help="other cores, as taskset takes them")
     parser.add_argument("--seconds", type=int, default=600, help="when a fleet is stopped")
     options = parser.parse_args()
     Path("out").mkdir(exist_ok=True)

@@ -24,6 +24,9 @@ const (
 	gapPerService, gapPerMember, maxSleep = 2 * time.Millisecond, time.Microsecond, 10 * time.Second
 	// Reports on a large service never stop in a rollout, and each examination takes time for every host. So they are taken together.
 	reportGapPerMember, maxReportGap = 500 * time.Nanosecond, 100 * time.Millisecond
+	// While many large services roll out, their examinations would fill every step, and permits and orders would wait behind them. So the gap
+	// also grows with the members of all those, but to no more than maxCrowding times a service's own: a small one stays quick.
+	crowdGapPerMember, maxCrowdGap, maxCrowding = 200 * time.Nanosecond, 400 * time.Millisecond, 32
 	// staysAwakeFor is how long after an event a service may fall asleep. It outlasts the short pauses that rules take between two looks.
 	staysAwakeFor = 5 * time.Second
 )
@@ -42,8 +45,10 @@ type attention struct {
 	awaitsLog bool
 }
 
-func (a *attention) reportGap() time.Duration {
-	return min(time.Duration(a.members)*reportGapPerMember, maxReportGap).Truncate(time.Millisecond)
+func (c *schedule) reportGap(s *service) time.Duration {
+	own := min(time.Duration(s.members)*reportGapPerMember, maxReportGap).Truncate(time.Millisecond)
+	crowded := min(time.Duration(c.urgentMembers)*crowdGapPerMember, maxCrowdGap, maxCrowding*own)
+	return max(own, crowded.Truncate(time.Millisecond))
 }
 
 // fleetConditions are what the rules of every service depend on, and what seldom changes.
@@ -68,8 +73,8 @@ type schedule struct {
 	all, awake []*service
 	// due has the time at which each of all is next examined. It is apart from them so that a step reads little memory.
 	due []time.Duration
-	// members adds up the services' hosts.
-	members uint64
+	// members adds up the services' hosts, and urgentMembers those of the services that are trying a release or leaving one.
+	members, urgentMembers uint64
 	backlog backlog
 	// These are as of the last step.
 	fleet  fleetConditions
@@ -118,7 +123,7 @@ func (c *schedule) examineDue(out *Effects) {
 		}
 		wasAsleep := s.asleep
 		c.examine(out, s)
-		gap := max(awakeGap, atEveryStepIfShort(s.reportGap()))
+		gap := max(awakeGap, atEveryStepIfShort(c.reportGap(s)))
 		if s.asleep {
 			gap = untilTurn(now, sleep, i, len(c.all))
 		} else if s.isUrgent() {
@@ -132,6 +137,12 @@ func (c *schedule) examineDue(out *Effects) {
 		c.due[i] = min(c.due[i], now+gap)
 	}
 	c.awake = slices.DeleteFunc(c.awake, func(s *service) bool { return s.asleep })
+	c.urgentMembers = 0
+	for _, s := range c.awake {
+		if s.isUrgent() {
+			c.urgentMembers += s.members
+		}
+	}
 }
 
 func atEveryStepIfShort(gap time.Duration) time.Duration {
@@ -246,7 +257,7 @@ func (c *schedule) wakeForHosts() {
 	reportedOn, hosts := c.Reports.TakeNews()
 	for service := range reportedOn {
 		if s := c.services[service]; s != nil {
-			c.WakeAt(service, s.examinedAt+s.reportGap())
+			c.WakeAt(service, s.examinedAt+c.reportGap(s))
 		}
 	}
 	if c.serial != 0 { // At first every service is due anyway.

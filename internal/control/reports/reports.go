@@ -68,6 +68,9 @@ func NewRelays(known *state.State, now time.Duration) *Relays {
 	}
 }
 
+// NoteNews counts something else that hosts have said about a service as a change to its reports.
+func (r *Relays) NoteNews(service string) { r.news.services[service] = true }
+
 // TakeNews returns the services whose reports have changed, and the hosts that have come or gone, since the last call.
 func (r *Relays) TakeNews() (services map[string]bool, hosts *roaring.Bitmap) {
 	services, hosts = r.news.services, r.news.hosts

@@ -338,7 +338,7 @@ func (t *Train) HostShortage(svc *state.Service) string { return t.hostShortageI
 func (t *Train) hostShortageIn(svc *state.Service, stage int, orBlocked bool) string {
 	counted := svc.CountedIn(stage)
 	silent, blocked := roaring.AndNot(counted, t.Reports.Present()), roaring.New()
-	if orBlocked {
+	if orBlocked && !t.Reports.Hosts(svc.Name(), api.Fact_KIND_BLOCKED, "").IsEmpty() {
 		blocked = roaring.And(counted, t.Reports.Hosts(svc.Name(), api.Fact_KIND_BLOCKED, ""))
 		countable := fleet.Count(roaring.And(svc.Countable(), svc.HostsIn(stage)))
 		// The rule ignore_slow will take some out of the count, once the others have started the build.

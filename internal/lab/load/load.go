@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 	"github.com/fleetwave/fleetwave/internal/transport/identity"
 )
 
@@ -33,6 +34,8 @@ const (
 	teams       = 49
 
 	patience = 3 * time.Minute
+	// settlesWithin is how long after a rollout hosts still report on it, and the leader sends statuses.
+	settlesWithin = 8 * time.Second
 )
 
 // Config describes a run.
@@ -180,6 +183,9 @@ func Run(ctx context.Context, cfg Config) (*Result, error) {
 			if err = w.callWorkers(ctx, "Collect", struct{}{}); err != nil {
 				return result, err
 			}
+		}
+		if phase.name == "idle" {
+			wait.Sleep(ctx, settlesWithin)
 		}
 		p, began := &Phase{Name: phase.name}, time.Now()
 		p.Load = w.measure(ctx, p.Name, &t.watchers, func() { err = phase.run(ctx, p) })
