@@ -379,10 +379,10 @@ func supervisorCommand(binary, dir, runDir, origin string, socket, lock, runLock
 		Args: []string{"fleetwave", "supervisor", "serve", dir},
 		Dir:  "/",
 		// The agent's environment may hold a token.
-		Env: []string{
-			"PATH=" + os.Getenv("PATH"), "HOME=" + os.Getenv("HOME"), "GOMAXPROCS=" + os.Getenv("GOMAXPROCS"),
-			runDirEnv + "=" + runDir, fmt.Sprint(frontsEnv, "=", len(fronts)), originEnv + "=" + origin,
-		},
+		Env: append(idleEnv(),
+			"PATH="+os.Getenv("PATH"), "HOME="+os.Getenv("HOME"),
+			runDirEnv+"="+runDir, fmt.Sprint(frontsEnv, "=", len(fronts)), originEnv+"="+origin,
+		),
 		ExtraFiles:  append([]*os.File{socketFD - 3: socket, lockFD - 3: lock, runLockFD - 3: runLock}, fronts...),
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true},
 	}

@@ -170,7 +170,9 @@ func (s *supervisor) noteAwake(now time.Duration) {
 
 // stayAwake calls noteAwake often enough that only a freeze makes a gap.
 func (s *supervisor) stayAwake() {
+	footprint := footprint{at: s.now(), used: processorTime(), set: setFootprint}
 	for wait.Sleep(s.finished, awakeEvery) {
+		footprint.review(s.now(), processorTime())
 		s.mu.Lock()
 		s.noteAwake(s.now())
 		s.mu.Unlock()
