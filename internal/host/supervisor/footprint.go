@@ -11,11 +11,13 @@ import (
 )
 
 // A host has a supervisor for each service, and most of them only check health. Such a supervisor keeps to one processor and a tight heap.
-// One that has begun to work takes all that it is allowed.
+// One that has begun to work takes all that it is allowed. See journal/idle-host.md.
 
 const (
 	// A supervisor is busy while it uses more than one part in busyShare of a core, and for busyLasts afterwards.
 	busyShare, busyLasts = 20, time.Minute
+	// In less than shortestReview, one health check could look like work.
+	shortestReview = 400 * time.Millisecond
 	// busyGCPercent lets the heap reach 16 MB before it is collected. The http front keeps little and discards much, so with
 	// Go's default it would collect dozens of times a second.
 	busyGCPercent, idleGCPercent = 400, 25
@@ -41,6 +43,9 @@ type footprint struct {
 }
 
 func (f *footprint) review(now, used time.Duration) {
+	if now-f.at < shortestReview {
+		return
+	}
 	wasBusy := f.busyUntil != 0
 	if (used-f.used)*busyShare > now-f.at {
 		f.busyUntil = now + busyLasts

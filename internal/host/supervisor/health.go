@@ -118,6 +118,7 @@ func (s *supervisor) monitor(ctx context.Context, p *program) {
 		s.mu.Lock()
 		becameUnhealthy := ctx.Err() == nil && s.recordCheck(p, err)
 		s.mu.Unlock()
+		wait.Nudge(s.checked)
 		if becameUnhealthy {
 			s.logf(p, "is unhealthy: %v", err)
 		}
@@ -168,10 +169,11 @@ func (s *supervisor) noteAwake(now time.Duration) {
 	s.awakeAt = now
 }
 
-// stayAwake calls noteAwake often enough that only a freeze makes a gap.
+// stayAwake calls noteAwake often enough that only a freeze makes a gap. To wake a process costs more than all this, so it is done beside
+// the health checks if those come often enough.
 func (s *supervisor) stayAwake() {
 	footprint := footprint{at: s.now(), used: processorTime(), set: setFootprint}
-	for wait.Sleep(s.finished, awakeEvery) {
+	for wait.SleepUnless(s.finished, awakeEvery, s.checked) {
 		footprint.review(s.now(), processorTime())
 		s.mu.Lock()
 		s.noteAwake(s.now())

@@ -14,6 +14,8 @@ const (
 	passwdPath = "/etc/passwd"
 	// remountEvery is how long a container may go on seeing a file that the host has replaced. A mount that has gone is noticed at once.
 	remountEvery = time.Second
+	// A view in which only a mount can go is looked at in that way for so many times after each change, and then every remountSeldom.
+	looksAfterChange, remountSeldom = 5, time.Minute
 	// minRemountGap bounds the work that a program can cause by changing its own mounts.
 	minRemountGap = 10 * time.Millisecond
 )
@@ -29,12 +31,20 @@ func (s *supervisor) keepFilesMounted(p *program) {
 		return
 	}
 	defer view.Close()
-	for logged := ""; ; {
-		if err := p.remount(view); err != nil && err.Error() != logged && p.process.exited.Err() == nil {
+	for logged, looks := "", 0; ; looks++ {
+		err := p.remount(view)
+		if err != nil && err.Error() != logged && p.process.exited.Err() == nil {
 			logged = err.Error()
 			s.logf(p, "may not see a file that the host has replaced: %v", err)
 		}
-		if !view.AwaitChange(ctx, remountEvery) || !wait.Sleep(ctx, minRemountGap) {
+		limit := remountEvery
+		if err == nil && p.template.Container == nil && looks >= looksAfterChange {
+			limit = remountSeldom
+		}
+		if view.AwaitChange(ctx, limit) {
+			looks = 0
+		}
+		if !wait.Sleep(ctx, minRemountGap) {
 			return
 		}
 	}

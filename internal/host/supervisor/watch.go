@@ -30,6 +30,10 @@ const (
 func (c *Client) watch(states <-chan *api.SupervisorState, ping chan struct{}) {
 	var last *api.SupervisorState
 	for silence := 0; ; {
+		tick := silenceTick
+		if silence == 0 { // All of an agent's supervisors are pinged at the same moment, so that it wakes once for them all.
+			tick -= time.Duration(time.Now().UnixNano()) % silenceTick
+		}
 		select {
 		case state, open := <-states:
 			if !open {
@@ -40,7 +44,7 @@ func (c *Client) watch(states <-chan *api.SupervisorState, ping chan struct{}) {
 				last = state
 				c.tell(last)
 			}
-		case <-time.After(silenceTick):
+		case <-time.After(tick):
 			silence++
 			switch {
 			case silence == pingAfterTicks:

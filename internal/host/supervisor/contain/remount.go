@@ -48,10 +48,19 @@ func (v *View) Close() {
 	v.mounts.Close()
 }
 
-// AwaitChange returns when a mount comes or goes, or after the limit. It reports whether the context is still running.
+// AwaitChange returns true when a mount comes or goes, and false after the limit or when the context ends.
 func (v *View) AwaitChange(ctx context.Context, limit time.Duration) bool {
-	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(v.mounts.Fd()), Events: unix.POLLPRI}}, int(limit.Milliseconds()))
-	return ctx.Err() == nil
+	fds := []unix.PollFd{{Fd: int32(v.mounts.Fd()), Events: unix.POLLPRI}}
+	if ended, end, err := os.Pipe(); err == nil {
+		defer ended.Close()
+		defer end.Close()
+		defer context.AfterFunc(ctx, func() { end.Close() })()
+		fds = append(fds, unix.PollFd{Fd: int32(ended.Fd()), Events: unix.POLLIN})
+	} else {
+		limit = min(limit, time.Second)
+	}
+	_, _ = unix.Poll(fds, int(limit.Milliseconds()))
+	return fds[0].Revents != 0
 }
 
 // AppendAgain repeats AppendInView if its mount has gone.
