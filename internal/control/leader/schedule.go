@@ -75,7 +75,7 @@ type schedule struct {
 	due []time.Duration
 	// members adds up the services' hosts, and urgentMembers those of the services that are trying a release or leaving one.
 	members, urgentMembers uint64
-	backlog backlog
+	backlog                backlog
 	// These are as of the last step.
 	fleet  fleetConditions
 	log    logConditions
