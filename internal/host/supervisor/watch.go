@@ -12,6 +12,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
@@ -32,7 +33,7 @@ func (c *Client) watch(states <-chan *api.SupervisorState, ping chan struct{}) {
 	for silence := 0; ; {
 		tick := silenceTick
 		if silence == 0 { // All of an agent's supervisors are pinged at the same moment, so that it wakes once for them all.
-			tick -= time.Duration(time.Now().UnixNano()) % silenceTick
+			tick -= clock.Boot() % silenceTick
 		}
 		select {
 		case state, open := <-states:
