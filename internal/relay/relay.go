@@ -145,7 +145,7 @@ func (r *relay) plan(ctx context.Context) {
 func (r *relay) statusAPI() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(apiconnect.NewStatusHandler(r.board, connect.WithReadMaxBytes(fleet.MaxSmallRequestBytes),
-		wire.StrictJSON, rights.Enforce(wire.Caller), statusapi.Uncompressed))
+		wire.StrictJSON, rights.Enforce(wire.Caller), statusapi.SeldomCompressed))
 	mux.Handle(goalcall.Handler(func(service string) (goal *api.Signed) {
 		r.locked(func(time.Duration) { goal = r.driver.Goal(service) })
 		return goal

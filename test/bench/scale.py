@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
 """Plays large fleets with `fleetwave-lab swell`, side by side, and prints each one's main figures on one line.
 
-All three together need 32 cores and 64 GB. A fleet that runs out of time prints the figures that it has.
+All together need 32 cores and 64 GB. A fleet that runs out of time prints the figures that it has.
 """
 
 from __future__ import annotations
 
 import argparse
+import os
 import re
 import subprocess
 import sys
@@ -17,6 +18,7 @@ FLEETS = {
     "million": "--hosts=1000000 --phases=idle,leader,missing",
     "services": "--hosts=40000 --services=5000 --phases=commits,idle",
     "everywhere": "--hosts=120000 --everywhere=10 --phases=everywhere,idle,leader",
+    "commands": f"--hosts=120000 --services=10 --phases=commits -- {Path(__file__).with_name('commands.py')}",
 }
 # The short name of each figure, by words of its description.
 FIGURES = {
@@ -42,6 +44,8 @@ def summary(output: str) -> str:
     for line in output.splitlines(keepends=True):
         if phase := re.fullmatch(r"(\w[\w ]*) \(([\d.]+) s\)\n", line):
             words.append(f"| {phase[1]} {phase[2]} s")
+        elif line.startswith("milliseconds:"):
+            words.append(line.strip())
         elif figure := re.match(r" +(-?[\d.e+]+)  ", line):
             words += [f"{name}={figure[1]}" for text, name in FIGURES.items() if text in line]
     megabytes = map(int, re.findall(r"busiest controller [^;]*, (\d+) MB", output))
@@ -51,7 +55,8 @@ def summary(output: str) -> str:
 
 def play(name: str, options: argparse.Namespace) -> bool:
     lab = [str(options.bin / "fleetwave-lab"), "swell", "--stand-ins", "--watchers=100", "--data=/dev/shm", f"--out=out/{name}", *FLEETS[name].split()]
-    ran = subprocess.run(["timeout", str(options.seconds), *lab], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    environment = {**os.environ, "PATH": f"{options.bin.resolve()}:{os.environ['PATH']}"}
+    ran = subprocess.run(["timeout", str(options.seconds), *lab], env=environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     Path(f"out/{name}.txt").write_text(ran.stdout)
     print(name, summary(ran.stdout), flush=True)
     return ran.returncode == 0

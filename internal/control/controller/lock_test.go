@@ -58,6 +58,23 @@ func TestTheLogGoesFirstAndTheOtherRanksShareTheTime(t *testing.T) {
 	})
 }
 
+func TestAnOperatorDoesNotWaitBehindAllOfABuildersCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var lock rankedLock
+		var all sync.WaitGroup
+		var order string
+		lock.Lock()
+		for _, call := range strings.Fields("b1 b2 b3 b4 o1 o2") {
+			all.Go(func() { lock.DoFor(callersRank, call[:1], func() { order += call }) })
+			synctest.Wait()
+		}
+		lock.Unlock()
+		if all.Wait(); order != "b1o1b2o2b3b4" {
+			t.Errorf("the order was %s", order)
+		}
+	})
+}
+
 func TestAPanicUnderTheLockReachesOnlyItsOwnCaller(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var lock rankedLock

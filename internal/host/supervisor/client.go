@@ -356,6 +356,7 @@ func (c *Client) spawn() (*net.UnixConn, error) {
 	defer closeAll(fronts)
 
 	supervisor := supervisorCommand(c.binary, c.dir, runDir, Origin, socket, dir, home, fronts)
+	supervisor.Env = append(supervisor.Env, idleEnv()...)
 	// What the last supervisor wrote as it crashed is kept under another name.
 	crashPath := filepath.Join(home.Name(), crashName)
 	if info, err := os.Stat(crashPath); err == nil && info.Size() > 0 {
@@ -379,10 +380,10 @@ func supervisorCommand(binary, dir, runDir, origin string, socket, lock, runLock
 		Args: []string{"fleetwave", "supervisor", "serve", dir},
 		Dir:  "/",
 		// The agent's environment may hold a token.
-		Env: append(idleEnv(),
-			"PATH="+os.Getenv("PATH"), "HOME="+os.Getenv("HOME"),
-			runDirEnv+"="+runDir, fmt.Sprint(frontsEnv, "=", len(fronts)), originEnv+"="+origin,
-		),
+		Env: []string{
+			"PATH=" + os.Getenv("PATH"), "HOME=" + os.Getenv("HOME"),
+			runDirEnv + "=" + runDir, fmt.Sprint(frontsEnv, "=", len(fronts)), originEnv + "=" + origin,
+		},
 		ExtraFiles:  append([]*os.File{socketFD - 3: socket, lockFD - 3: lock, runLockFD - 3: runLock}, fronts...),
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true},
 	}

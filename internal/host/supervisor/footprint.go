@@ -26,13 +26,27 @@ const (
 // maxProcsEnv has the agent's own GOMAXPROCS, if that is set.
 const maxProcsEnv = "MAX_PROCS"
 
+func allowedProcessors() string {
+	if allowed, inherited := os.LookupEnv(maxProcsEnv); inherited {
+		return allowed
+	}
+	return os.Getenv("GOMAXPROCS")
+}
+
 // idleEnv makes a process start with an idle supervisor's footprint. Go never gives back all that it has set up for further processors.
 func idleEnv() []string {
-	allowed, inherited := os.LookupEnv(maxProcsEnv)
-	if !inherited {
-		allowed = os.Getenv("GOMAXPROCS")
+	return []string{"GOMAXPROCS=1", "GOGC=" + strconv.Itoa(idleGCPercent), maxProcsEnv + "=" + allowedProcessors()}
+}
+
+// successorEnv leaves it to a successor to shrink, since one of an earlier version would never grow again.
+func successorEnv() []string { return []string{"GOMAXPROCS=" + allowedProcessors()} }
+
+// beginIdle shrinks a supervisor that was started without idleEnv.
+func beginIdle() {
+	if _, isIdle := os.LookupEnv(maxProcsEnv); !isIdle {
+		runtime.GOMAXPROCS(1)
+		debug.SetGCPercent(idleGCPercent)
 	}
-	return []string{"GOMAXPROCS=1", "GOGC=" + strconv.Itoa(idleGCPercent), maxProcsEnv + "=" + allowed}
 }
 
 // A footprint follows how much of a processor this process uses.
@@ -66,7 +80,7 @@ func setFootprint(busy bool) {
 		return
 	}
 	debug.SetGCPercent(busyGCPercent)
-	if allowed, _ := strconv.Atoi(os.Getenv(maxProcsEnv)); allowed > 0 {
+	if allowed, _ := strconv.Atoi(allowedProcessors()); allowed > 0 {
 		runtime.GOMAXPROCS(allowed)
 	} else {
 		runtime.SetDefaultGOMAXPROCS()

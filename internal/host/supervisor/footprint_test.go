@@ -32,10 +32,12 @@ func TestASupervisorGrowsAtOnceAndShrinksAfterAQuietMinute(t *testing.T) {
 
 func TestASuccessorIsAllowedTheAgentsProcessors(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "3")
-	first := idleEnv()
+	if first := idleEnv(); !slices.Contains(first, maxProcsEnv+"=3") {
+		t.Errorf("a supervisor gets %v", first)
+	}
 	t.Setenv("GOMAXPROCS", "1")
 	t.Setenv(maxProcsEnv, "3")
-	if next := idleEnv(); !slices.Equal(first, next) || !slices.Contains(next, maxProcsEnv+"=3") {
-		t.Errorf("a supervisor gets %v, and its successor %v", first, next)
+	if next := successorEnv(); !slices.Equal(next, []string{"GOMAXPROCS=3"}) {
+		t.Errorf("its successor gets %v", next)
 	}
 }

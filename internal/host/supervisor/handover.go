@@ -232,7 +232,7 @@ func (s *supervisor) successor(binary *os.File, origin string) (_ *exec.Cmd, err
 	}
 	path := fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), binary.Fd())
 	successor := supervisorCommand(path, s.dir, s.runDir, origin, files[0], files[1], files[2], files[3:])
-	successor.Stderr = os.Stderr
+	successor.Env, successor.Stderr = append(successor.Env, successorEnv()...), os.Stderr
 	return successor, nil
 }
 

@@ -172,6 +172,7 @@ func (s *supervisor) noteAwake(now time.Duration) {
 // stayAwake calls noteAwake often enough that only a freeze makes a gap. To wake a process costs more than all this, so it is done beside
 // the health checks if those come often enough.
 func (s *supervisor) stayAwake() {
+	beginIdle()
 	footprint := footprint{at: s.now(), used: processorTime(), set: setFootprint}
 	for wait.SleepUnless(s.finished, awakeEvery, s.checked) {
 		footprint.review(s.now(), processorTime())

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
@@ -31,14 +30,14 @@ func (c Config) isAgent(host int) bool {
 }
 
 func (t *loadTest) enrolStandIns(ctx context.Context, token string) error {
-	hosts, nowhere := t.assignHosts(), net.JoinHostPort(t.newAddress(), port)
+	hosts := t.assignHosts()
 	controller, err := identity.Load(filepath.Join(t.Dir, "identity", t.controllers[0].name))
 	if err != nil {
 		return err
 	}
 	err = inParallel(regions, regions, func(region int) error {
 		worker := 1 + region
-		relays := StandIns{Hosts: hosts[worker], FleetSecret: controller.Authority().Secret(), Address: nowhere, Tokens: map[string]string{}}
+		relays := StandIns{Hosts: hosts[worker], FleetSecret: controller.Authority().Secret(), Address: t.relays[region%len(t.relays)].listen, Tokens: map[string]string{}}
 		for i := range t.relaysPerRegion() {
 			name := fmt.Sprintf("stand-in%d-%d", worker, i)
 			token, err := t.token(ctx, api.Role_ROLE_RELAY, name)
@@ -67,7 +66,7 @@ func inParallel(n, atOnce int, do func(int) error) error {
 
 // StandIns describes those of one worker.
 type StandIns struct {
-	// Tokens has one for each, by name. Nothing listens at their Address.
+	// Tokens has one for each, by name. Their Address is a real relay's, which serves the status in their place.
 	Tokens  map[string]string
 	Address string
 	// Hosts are their hosts, by index. FleetSecret gives those the keys that they would have got by enrolling.

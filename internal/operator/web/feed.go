@@ -88,7 +88,8 @@ func (s receivedStatus) event(name string) []byte {
 	}
 	held := time.Since(s.at).Milliseconds()
 	services := slices.DeleteFunc(slices.Clone(s.Services), (*api.ServiceStatus).GetDeleted) // Those appear only among the problems.
-	data, err := encode.Marshal(&api.StatusResponse{Services: services, AgeMs: s.AgeMs + held, FleetMs: s.FleetMs + held})
+	status := &api.StatusResponse{Services: services, AgeMs: s.AgeMs + held, FleetMs: s.FleetMs + held}
+	data, err := marshalStatus(status)
 	if err != nil {
 		return nil
 	}
