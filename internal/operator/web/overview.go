@@ -42,6 +42,6 @@ func marshalStatus(status *api.StatusResponse) ([]byte, error) {
 
 func forOverview(s *api.ServiceStatus) *api.ServiceStatus {
 	s = fleet.ShallowCopy(s)
-	s.Regions, s.Counts, s.Flow, s.Traffic = nil, nil, nil, nil
+	s.Regions, s.Counts, s.Flow = nil, nil, nil
 	return s
 }
