@@ -89,7 +89,7 @@ func (t *Train) StartNext(svc *state.Service) rollout.Decision {
 		return rollout.Decision{Command: &api.Command{Kind: &api.Command_BeginRestart{BeginRestart: &api.BeginRestart{Restart: svc.Restart.Id}}}}
 	}
 	d := t.startSecretsOrCode(svc)
-	if len(svc.Queue()) > 0 || svc.UnreadSinceMs != 0 { // Builders and stores move these on, and do not always change the record.
+	if len(svc.Queue()) > 0 || rollout.UnreadBranch(svc).What != "" { // Builders and stores move these on, and do not always change the record.
 		d.AgainWithin = rollout.Leisurely
 	}
 	return d
