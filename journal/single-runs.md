@@ -91,3 +91,4 @@ For older ones the rollout ends before any permit, and the run waits for `resolv
 
 Seed 1020 of `explore --with order` then showed another way to skip a run. A commit was reverted before it had run, and shipped with its revert. A force push dropped the revert, and the next commit carried it.
 Such a commit now goes back into the queue.
+Seeds 1214 and 1462 showed the opposite fault. A run was started and skipped, a fix ran, and the revert of that fix started the skipped bytes again. The record now keeps those too, and asks.

@@ -95,6 +95,15 @@ func TestASkippedRunIsNotRepeatedByACommitWithItsBytes(t *testing.T) {
 	if len(l.Svc().CommitsNotYetLive()) > 0 {
 		t.Errorf("%v still wait", l.Svc().CommitsNotYetLive())
 	}
+
+	// Nor does a revert of the fix start the skipped run again.
+	l.Merge("later", "back")
+	l.Built("later")
+	l.BuiltAs("back", "b")
+	l.Must(succeed(permitted(l, "later"), 1))
+	asking := l.Must(departure(l, "back")).Rollout
+	l.Must(open(asking, 0))
+	rejected(l, permitOf(asking), "has had its one permit")
 }
 
 func TestAPersonSaysWhetherBytesThatComeBackRunAgain(t *testing.T) {

@@ -25,6 +25,8 @@ const (
 	// doneDigestBytes is how much the record keeps of each build and commit whose run is done.
 	doneDigestBytes = 12
 	maxTicketBytes  = 64
+	// skippedPrefix marks a build among those that was started, and then skipped.
+	skippedPrefix = "skipped "
 )
 
 // HasRun reports whether the run of a release's code is done. Its rollout then succeeds without starting it.
@@ -35,7 +37,10 @@ func (tr *Track) HasRun(release *api.Release) bool {
 // bringsBack reports whether a new commit has the bytes of a run that another has followed. It may be a revert, which must not run, or be
 // meant to do again what the other has undone.
 func (tr *Track) bringsBack(release *api.Release) bool {
-	return release.Commit != "" && tr.isDone(release.Build) && tr.Stable() != nil && tr.Stable().Build != release.Build
+	if !tr.isDone(release.Build) {
+		return release.Commit != "" && tr.isDone(skippedPrefix+release.Build)
+	}
+	return release.Commit != "" && tr.Stable() != nil && tr.Stable().Build != release.Build
 }
 
 // MustAskToRepeat reports whether a person has yet to say if such a commit is to run.
@@ -63,8 +68,10 @@ func (tr *Track) findDone(name string) (digest []byte, offset int, found bool) {
 	return digest, i * doneDigestBytes, found
 }
 
-func (tr Editor) noteDone(release *api.Release) {
-	for _, name := range namesOfCode(release) {
+func (tr Editor) noteDone(release *api.Release) { tr.remember(namesOfCode(release)...) }
+
+func (tr Editor) remember(names ...string) {
+	for _, name := range names {
 		if digest, offset, found := tr.findDone(name); !found {
 			tr.DoneRuns = slices.Concat(tr.DoneRuns[:offset], digest, tr.DoneRuns[offset:])
 		}

@@ -33,6 +33,8 @@ func (tr Editor) resolve(by string, req *api.ResolveRequest) error {
 	}
 	if waiver.Done && (!run.Lost || tr.Spec.Source == nil) {
 		tr.noteDone(&api.Release{Build: run.Build, Commit: run.Commit})
+	} else if req.Result == api.SingleRun_RESULT_SKIPPED {
+		tr.remember(skippedPrefix + run.Build)
 	}
 	tr.registry.Record(by, "resolved for %s that %s%s: %s", tr.Name(), fleet.DescribeSingleRun(run),
 		fleet.Suffix(", through commit ", fleet.Short(through.GetId())), req.Reason)
