@@ -63,6 +63,7 @@ func (f *bedFlags) sandboxed(s *scenario.Scenario, run func(context.Context, tes
 func runCommand() *cobra.Command {
 	c := &cobra.Command{Use: "run FILE --out DIR", Short: "Play a scenario on real processes", Args: cobra.ExactArgs(1)}
 	flags, load := addBedFlags(c), addSeedFlag(c)
+	c.Flags().StringVar(&flags.Beside, "beside", "", "a shell `COMMAND` to run beside the steps, as the fleet's admin; the run waits for it")
 	c.RunE = func(_ *cobra.Command, args []string) error {
 		s, err := load(args[0])
 		if err != nil {

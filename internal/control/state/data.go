@@ -103,11 +103,14 @@ func (s *State) checkUnread(svc *Service) error {
 	return nil
 }
 
-// RestartsFor reports whether a data service's rollouts replace a service's programs.
+// RestartsFor reports whether a data service's rollouts must reckon with replacing a service's programs. A change in place ends in a restart
+// if the program confirms neither the new data nor the old, so it counts where such restarts could empty a shard.
 func (svc *Service) RestartsFor(data *Service) bool {
-	restarts := func(read *api.Read) bool { return !fleet.ChangesInPlace(read) }
-	return slices.ContainsFunc(fleet.ReadsOf(svc.Stable().GetRun(), data.Spec), restarts) ||
-		slices.ContainsFunc(fleet.ReadsOf(svc.Running().GetRelease().GetRun(), data.Spec), restarts)
+	restarts := func(run *api.Run) bool {
+		mayEmptyShard := run.GetReplace() == api.Run_REPLACE_STOP_FIRST && fleet.KeepsReplicas(svc.TurnPolicy())
+		return slices.ContainsFunc(fleet.ReadsOf(run, data.Spec), func(read *api.Read) bool { return mayEmptyShard || !fleet.ChangesInPlace(read) })
+	}
+	return restarts(svc.Stable().GetRun()) || restarts(svc.Running().GetRelease().GetRun())
 }
 
 // BoundedReaders returns the services that a data service's rollouts restart, and whose hosts take turns.

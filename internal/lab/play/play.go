@@ -85,7 +85,9 @@ func (r *run) play(ctx context.Context) {
 		background.Go(func() { t.run(during) })
 	}
 	var meters sync.WaitGroup
+	finishBeside := r.startBeside(ctx)
 	r.playSteps(ctx, during, &meters)
+	finishBeside()
 	r.fireRemaining(during)
 	r.Result.CPUBusyPercent = result.Of(busy())
 	stepsEnded()

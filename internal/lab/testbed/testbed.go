@@ -56,6 +56,8 @@ type Config struct {
 	WholeChecks bool
 	// SampleUse records what the nodes are doing every second, for `fleetwave-lab phases`.
 	SampleUse bool
+	// Beside, if set, is a shell command that runs beside a scenario's steps.
+	Beside string
 	// Multihost is nil if the whole fleet is on this machine.
 	Multihost *Multihost
 	Log       *slog.Logger
