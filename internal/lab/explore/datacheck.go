@@ -161,17 +161,21 @@ func (w *dataRun) checkGiven(h *dataHost, p *api.Program, v *api.DataVersion) {
 // checkTurn holds a planned stop against the program's own bound, whatever the stop is for. Failures and rollbacks may exceed that.
 func (w *dataRun) checkTurn(stopping *dataHost) {
 	leaf := w.truth(leafService).Spec
-	if leaf.Policy.MaxUnavailable == nil || w.counts[Faults] > 0 || w.troubleAt != 0 && w.now()-w.troubleAt < 30*time.Second {
+	if !fleet.BoundsSwitching(leaf.Policy) || w.counts[Faults] > 0 || w.troubleAt != 0 && w.now()-w.troubleAt < 30*time.Second {
 		return
 	}
-	down := 0
+	down, replicasLeft := 0, uint32(0)
 	for _, h := range w.dataHosts {
 		if h == stopping || !h.Serving(leafService).GetHealthy() {
 			down++
+		} else if h.Node.Labels["shard"] == stopping.Node.Labels["shard"] {
+			replicasLeft++
 		}
 	}
-	if w.counts[TurnsGiven]++; down > int(leaf.Policy.MaxUnavailable.Hosts) {
+	if w.counts[TurnsGiven]++; leaf.Policy.MaxUnavailable != nil && down > int(leaf.Policy.MaxUnavailable.Hosts) {
 		w.violate("P3", "%s stopped its program, and so %d hosts are down at once", stopping.Name, down)
+	} else if replicasLeft < leaf.Policy.MinHealthy["shard"] {
+		w.violate("P3", "%s stopped its program, and so its shard has %d healthy replicas", stopping.Name, replicasLeft)
 	}
 }
 

@@ -42,7 +42,7 @@ func runWithData(seed uint64, trace io.Writer) Report {
 	w := &dataRun{run: newRun(seed, stormPace, trace), behaviours: map[string]scenario.Behaviour{}, dataChecks: newDataChecks()}
 	w.has[Data], w.Model, w.Observer = true, w, w
 	w.pace.launch = []time.Duration{100 * ms, time.Second}
-	w.startDataFleet()
+	w.startDataFleet(seed%3 == 0)
 	w.convergeOnNewBuilds()
 
 	w.storming, w.hasFaults = true, seed%2 == 1
@@ -56,7 +56,7 @@ func runWithData(seed uint64, trace io.Writer) Report {
 	return w.report(seed)
 }
 
-func (w *dataRun) startDataFleet() {
+func (w *dataRun) startDataFleet(keepsReplicas bool) {
 	policy := func() *api.Policy {
 		return &api.Policy{WavesPercent: pick(w.run, [][]float64{{100}, {30, 100}}), BakeMs: dataBake.Milliseconds(), DeadlineMs: dataDeadline.Milliseconds()}
 	}
@@ -78,6 +78,9 @@ func (w *dataRun) startDataFleet() {
 	}
 	if w.chance(0.4) {
 		leaf.Policy.MaxUnavailable = &api.Amount{Hosts: 2}
+	}
+	if keepsReplicas {
+		leaf.Policy.MinHealthy = map[string]uint32{"shard": 1}
 	}
 	w.specs = []*api.Service{fleet.FamilyMember(data("index"), "shard", "0"), fleet.FamilyMember(data("index"), "shard", "1"), data("model"), data("flags"), leaf}
 	w.note("the program is %v, with %v", leaf.Run, leaf.Policy)

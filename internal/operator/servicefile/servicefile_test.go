@@ -66,8 +66,8 @@ func TestMistakesAreNamedWithTheirLines(t *testing.T) {
 		"name: a":                      "f:1: run.command is missing",
 		"name: a/b\nrun: {command: x}": `f:1: name "a/b" must be`,
 		good + "  lisen: :80":          "f:4: run.lisen is not a known key: did you mean listen?",
-		good + "replicas: 3": "f:4: replicas is not a known key: the keys here are after, hosts, name, " +
-			"notify, rollout, run, source",
+		good + "replicas: 3": "f:4: replicas is not a known key: the keys here are after, for_each, hosts, name, " +
+			"notify, readers, rollout, run, source, stages, try",
 		good + "name: b":                                "f:4: the key name is also on line 1",
 		good + "\tenv: {}":                              "f:4: this is not YAML: indent with spaces",
 		good + "  env: [a":                              "f:4: this is not YAML",
