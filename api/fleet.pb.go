@@ -4701,7 +4701,9 @@ type Goal struct {
 	// operator abandons the home, and zero if the service's home has never been data.
 	DataHomeThrough uint64 `protobuf:"varint,8100,opt,name=data_home_through,json=dataHomeThrough,proto3" json:"data_home_through,omitempty"`
 	// Absent if no host's switch is deferred.
-	Deferral      *Deferral `protobuf:"bytes,10500,opt,name=deferral,proto3" json:"deferral,omitempty"`
+	Deferral *Deferral `protobuf:"bytes,10500,opt,name=deferral,proto3" json:"deferral,omitempty"`
+	// For a data service: the readers in its present file. They may read any release, so that a rollback does not take their data away.
+	Readers       []string `protobuf:"bytes,10790,rep,name=readers,proto3" json:"readers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4930,6 +4932,13 @@ func (x *Goal) GetDataHomeThrough() uint64 {
 func (x *Goal) GetDeferral() *Deferral {
 	if x != nil {
 		return x.Deferral
+	}
+	return nil
+}
+
+func (x *Goal) GetReaders() []string {
+	if x != nil {
+		return x.Readers
 	}
 	return nil
 }
@@ -8654,7 +8663,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x14PRIORITY_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11PRIORITY_ROLLBACK\x10\x01\x12\x11\n" +
 	"\rPRIORITY_NEXT\x10\x02\x12\x12\n" +
-	"\x0ePRIORITY_SPARE\x10\x03\"\xa5\n" +
+	"\x0ePRIORITY_SPARE\x10\x03\"\xc0\n" +
 	"\n" +
 	"\x04Goal\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x127\n" +
@@ -8688,7 +8697,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0erunning_policy\x18\x8c. \x01(\v2\x14.fleetwave.v1.PolicyR\rrunningPolicy\x120\n" +
 	"\x13running_comparisons\x18\x8d. \x01(\fR\x12runningComparisons\x12+\n" +
 	"\x11data_home_through\x18\xa4? \x01(\x04R\x0fdataHomeThrough\x123\n" +
-	"\bdeferral\x18\x84R \x01(\v2\x16.fleetwave.v1.DeferralR\bdeferral\x1aA\n" +
+	"\bdeferral\x18\x84R \x01(\v2\x16.fleetwave.v1.DeferralR\bdeferral\x12\x19\n" +
+	"\areaders\x18\xa6T \x03(\tR\areaders\x1aA\n" +
 	"\x13UnchangedSinceEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"g\n" +

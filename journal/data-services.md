@@ -64,3 +64,21 @@ Three things went wrong on the way. Two services chose in the same step, before 
 And a host with a turn for its data waited for a turn for its code, which that very turn kept from it.
 
 A dry run has only one service. The first version refused a reader's file in it, for lack of its data, and so would have found no permits to wait for.
+
+A change in place first took no turns. But a program that confirms neither the new data nor the old is restarted, and all replicas of a shard could be at once. It now takes turns if the program is stop-first and its shards keep replicas.
+
+## Who may read
+
+The list of readers was only in each release. So a rollback of the data took a new reader's right away, and that reader went on with the barred files. The goal now has the present list too.
+
+## Figures
+
+These are from four cores of a busy machine, one run each, with `scenarios/data/measure.py`. They show that it works, and are no benchmark.
+
+| What | Scaled down to | Result | Aim |
+|---|---|---|---|
+| Twelve new shards on 36 hosts | 25 MB each, and a tenth of every link's rate | 25.0 s, or 1.25 floors. A host received at most 1.02 times its shard. | 1.3 and 1.1 |
+| The same with 5% changed | The same | A host received at most 5.4% of its shard. | 7% |
+| A flag, ten times | 72 hosts of 144, in nine regions | 2.0 to 2.5 s for the whole command, and no restart | 2 s |
+
+`scenarios/data` also has two scripts that CI does not play, for lack of time in it. To run them, copy them into `cmd/fleetwave/testdata`.

@@ -15,6 +15,8 @@ import (
 // dataFrom is the version of the state from which every controller knows data services.
 const dataFrom = 4
 
+const stopReading = "roll it out without that entry of run.reads, until no pin and no fallback has that entry either"
+
 // checkData refuses a service file that does not fit the data services, or their readers.
 func (s *State) checkData(spec *api.Service) error {
 	isData, old := fleet.IsDataService(spec.Run), s.services[spec.Name]
@@ -29,7 +31,7 @@ func (s *State) checkData(spec *api.Service) error {
 	case exists && isData:
 		for _, reader := range s.Readers(old) {
 			if !slices.Contains(spec.Run.Readers, reader.Name()) {
-				return rejection.Conflictf("%s still reads %s: first roll it out without that entry of run.reads", reader.Name(), spec.Name)
+				return rejection.Conflictf("%s still reads %s: first %s", reader.Name(), spec.Name, stopReading)
 			}
 		}
 	}
@@ -79,7 +81,7 @@ func (s *State) family(name string) (members []*Service) {
 	return members
 }
 
-// Readers returns the services that read a data service on some host, or are about to.
+// Readers returns the services that read a data service on some host, or may come to: by a rollout, a rollback or a pin.
 func (s *State) Readers(data *Service) (readers []*Service) {
 	for _, name := range data.Spec.GetRun().GetReaders() {
 		reader := s.services[name]
@@ -87,6 +89,9 @@ func (s *State) Readers(data *Service) (readers []*Service) {
 			continue
 		}
 		runs := []*api.Run{reader.Spec.Run, reader.Stable().GetRun(), reader.Running().GetRelease().GetRun()}
+		for _, r := range fleet.Releases(reader.Goal) {
+			runs = append(runs, r.Run)
+		}
 		if slices.ContainsFunc(runs, func(run *api.Run) bool { return len(fleet.ReadsOf(run, data.Spec)) > 0 }) {
 			readers = append(readers, reader)
 		}
@@ -97,8 +102,8 @@ func (s *State) Readers(data *Service) (readers []*Service) {
 // checkUnread refuses to delete data without which a program could not be started again.
 func (s *State) checkUnread(svc *Service) error {
 	if readers := s.Readers(svc); len(readers) > 0 {
-		return rejection.Conflictf("%s reads %s, and could not start without it: first delete that service, or roll it out without that entry of run.reads",
-			readers[0].Name(), svc.Name())
+		return rejection.Conflictf("%s reads %s, and could not start without it: first delete that service, or %s",
+			readers[0].Name(), svc.Name(), stopReading)
 	}
 	return nil
 }

@@ -55,6 +55,25 @@ func TestNoOrderLeavesAProgramWithoutItsData(t *testing.T) {
 	}
 }
 
+func TestDataIsKeptForAFallbackAndItsGoalNamesItsPresentReaders(t *testing.T) {
+	l := New(t, 3, nil)
+	for _, s := range []*api.Service{dataFor("model", "leaf"), dataFor("model", "leaf", "other")} {
+		l.OtherService = s.Name
+		l.Must(fileOf(s))
+	}
+	if readers := l.Svc().Goal.Readers; len(readers) != 2 {
+		t.Errorf("the goal names the readers %v", readers)
+	}
+	l.OtherService = "leaf"
+	l.Must(fileOf(&api.Service{Name: "leaf", Run: &api.Run{Command: []string{"./leaf"}}}))
+	l.Svc().Goal.Fallback = &api.Release{Id: "old", Run: readerOf("leaf", &api.Read{Service: "model"}).Run}
+	l.OtherService = "model"
+	deletion := &api.Command{By: "ann", Service: "model", Kind: &api.Command_DeleteService{DeleteService: &api.ServiceOrder{Service: "model", Reason: "unused"}}}
+	if err := l.Do(deletion).Err; err == nil || !strings.Contains(err.Error(), "leaf reads model") {
+		t.Errorf("the answer is %v", err)
+	}
+}
+
 func TestAReadersFileWaitsForPermitsLikeAnyOther(t *testing.T) {
 	l := New(t, 3, nil)
 	for _, s := range []*api.Service{dataFor("model", "leaf"), readerOf("leaf", &api.Read{Service: "model"})} {

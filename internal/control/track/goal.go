@@ -20,6 +20,7 @@ func (tr *Track) DeriveGoal() *api.Goal {
 		Deferral:         tr.deferral(),
 		ForbidsSharing:   tr.forbidsSharing(),
 		DataHomeThrough:  tr.DataHomeThrough,
+		Readers:          tr.Spec.GetRun().GetReaders(),
 	}
 }
 

@@ -78,6 +78,14 @@ func (s *service) noteKind(goal *api.Goal) {
 	}
 }
 
+// allowedReaders returns the services that may have a data service's latest activation, in order.
+func (s *service) allowedReaders() []string {
+	if s.data.latest == nil {
+		return nil
+	}
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.data.latest.Release.Run.Readers, s.machine.PresentReaders()))))
+}
+
 // offerTo says what a reader may have of a data service.
 func (a *Agent) offerTo(reader, dataService string) reconcile.Offer {
 	s := a.service(dataService)
@@ -85,7 +93,7 @@ func (a *Agent) offerTo(reader, dataService string) reconcile.Offer {
 		return reconcile.Offer{Trouble: reconcile.ErrNoData}
 	}
 	d := s.data
-	if !slices.Contains(d.latest.Release.Run.Readers, reader) {
+	if !slices.Contains(s.allowedReaders(), reader) {
 		return reconcile.Offer{Trouble: fmt.Errorf("its readers do not include %s", reader)}
 	}
 	o := reconcile.Offer{Version: d.latest, Fresh: d.fresh, Data: s.machine}
@@ -155,7 +163,7 @@ func (d *dataHolder) fail(now time.Duration, why string) {
 
 // readersOf returns the services whose health is the data's: those that serve on it, and those that serve nothing and need it.
 func (a *Agent) readersOf(data *service) (readers []*service) {
-	for _, name := range data.data.latest.GetRelease().GetRun().GetReaders() {
+	for _, name := range data.allowedReaders() {
 		s := a.service(name)
 		if s == nil || s.data != nil {
 			continue
@@ -334,7 +342,7 @@ func (a *Agent) afterStep(s *service) {
 		s.report.Trouble = fmt.Sprintf("waiting for %s to be healthy on build %s", s.data.waitsFor, fleet.Short(s.data.latest.Release.Build))
 	}
 	a.dataIsStale = true
-	for _, name := range s.data.latest.GetRelease().GetRun().GetReaders() {
+	for _, name := range s.allowedReaders() {
 		if reader := a.service(name); reader != nil && reader.data == nil {
 			reader.touch()
 		}

@@ -88,6 +88,9 @@ func (m *Machine) RunsAlone(r *api.Release) bool { return m.exclusive(r, r) }
 // HasCounted reports whether a program's failure has been dealt with, perhaps by an earlier agent.
 func (m *Machine) HasCounted(p *api.Program) bool { return !m.uncounted(p) }
 
+// PresentReaders returns the readers that a data service's file names now.
+func (m *Machine) PresentReaders() []string { return m.goal.GetReaders() }
+
 // JudgesTraffic reports whether the service's releases are compared by their requests.
 func (m *Machine) JudgesTraffic() bool { return m.goal.GetTraffic() != nil }
 

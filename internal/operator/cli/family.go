@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 )
 
@@ -230,11 +231,22 @@ func (a *app) rollBackEach(ctx context.Context, request *api.RollbackRequest) er
 			return refusedError(fmt.Errorf("rollout %s is of %s, which is not one of %s", last.Id, last.Service, request.Service))
 		}
 	}
+	isNamed := request.Rollout != ""
 	request.Rollout = last.Id
 	a.repeatCommand = wholeCommand(a.running, request)
 	if a.keyGiven && !a.running.Flags().Changed("rollout") {
 		return refusedError(fmt.Errorf("with --key an order must name its target, so that a repeat cannot hit a newer one. "+
 			"To undo what was shipped last, run:\n  %s --key %s", a.repeatCommand, shellWord(a.key)))
+	}
+	for i, member := range members {
+		if isNamed || whyNotUndone(rollouts[i], last) != "" {
+			continue
+		}
+		// The lookup refuses an order that may be a late repeat of a rollback, and would hit the fix.
+		if _, err := a.client.FindTarget(ctx, fleet.AskForTarget(&api.RollbackRequest{Service: member.Name})); err != nil {
+			a.notef("Nothing has been rolled back. To undo the last shipment in all of them on purpose, run:\n  %s", a.repeatCommand)
+			return refusedError(err)
+		}
 	}
 	a.notef("The target is what was shipped together with rollout %s.", last.Id)
 	return a.forMembers(members, maxMembersAtOnce, func(own *app, i int) error {
