@@ -32,6 +32,8 @@ func (reg Editor) changeDrain(by string, change *api.ChangeNodeRequest) error {
 	hosts, subject, err := reg.hostsMeantBy(change)
 	if err != nil {
 		return err
+	} else if err := reg.services.CheckNoLossOn(hosts); err != nil {
+		return err
 	}
 	if change.Action == api.ChangeNodeRequest_ACTION_UNDRAIN {
 		if !hosts.Intersects(reg.draining) {

@@ -34,6 +34,8 @@ type Services interface {
 	LosingMostTo(hosts *roaring.Bitmap) []string
 	// StoppedMostlyBy names the services that would have over half of their hosts drained, if these were too.
 	StoppedMostlyBy(hosts *roaring.Bitmap) []string
+	// CheckNoLossOn refuses an order about hosts of a service that waits for `keep`.
+	CheckNoLossOn(hosts *roaring.Bitmap) error
 	// ReadersBounds returns the bounds that a data service takes over from the programs that it restarts.
 	ReadersBounds(service string) []fleet.LabelBound
 

@@ -4,6 +4,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/rejection"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -14,6 +15,16 @@ func (s nodeEffects) StoppedMostlyBy(hosts *roaring.Bitmap) (names []string) {
 		}
 	}
 	return names
+}
+
+// CheckNoLossOn is needed because such hosts get no goal, and `keep` would then undo the order.
+func (s nodeEffects) CheckNoLossOn(hosts *roaring.Bitmap) error {
+	for _, svc := range s.Services() {
+		if svc.Loss != nil && !svc.Deleted && svc.Name() != fleet.AgentService && svc.Members().Intersects(hosts) {
+			return rejection.Conflictf("the controllers may have lost decisions about %s: first say what its hosts are to run, with `fleetwave keep %[1]s`", svc.Name())
+		}
+	}
+	return nil
 }
 
 // changeServiceAndDrains is changeService, and then has the orders to drain follow whatever a keep has found. A dry run may not do that,
