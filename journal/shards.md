@@ -149,4 +149,10 @@ A wrong guess: a planted bug that removed the floor from the budget did not stop
 
 ### The cost on main
 
-BENCH
+`BenchmarkAStepWithTurns` again, with 120,000 hosts. These are single runs of 300 steps on a busy machine. The benchmark answers no challenges, so proofs are not in them.
+
+| Mean step | Idle | In a wave |
+|---|---|---|
+| No bound | 1.4 µs | 0.013 ms |
+| `per_rack` | 4.1 µs | 0.16 ms |
+| `per: {shard: 1}`, 40,000 shards | 5.6 µs | 0.81 ms |
