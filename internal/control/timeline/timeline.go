@@ -166,15 +166,16 @@ func (c *collector) addRollouts(svc *state.Service) {
 	}
 }
 
+// describeBeginning gives no number of hosts, since that changes as hosts leave the count, and an event must stay as it was.
 func describeBeginning(r *api.Rollout) string {
-	hosts := countHosts(int(r.HostCount)) + fleet.Suffix(" in stage ", r.Stage)
+	began := "began" + fleet.Suffix(" in stage ", r.Stage)
 	if fleet.IsRestart(r) {
-		return fmt.Sprintf("rollout %s began to restart %s", r.Id, hosts)
+		return fmt.Sprintf("rollout %s %s: a restart%s", r.Id, began, fleet.Suffix(" of the hosts with ", r.RestartSelector))
 	} else if r.TryoutOf != "" {
-		return fmt.Sprintf("tryout %s of %s began, for %s", r.Id, r.TryoutOf, hosts)
+		return fmt.Sprintf("tryout %s of %s %s", r.Id, r.TryoutOf, began)
 	}
 	commit := fleet.Short(cmp.Or(r.Release.GetBuiltFrom(), r.Release.GetCommit()))
-	return fmt.Sprintf("rollout %s began, for %s: %s%s", r.Id, hosts, fleet.DescribeRelease(r.Release, r.Previous), fleet.Suffix(", of commit ", commit))
+	return fmt.Sprintf("rollout %s %s: %s%s", r.Id, began, fleet.DescribeRelease(r.Release, r.Previous), fleet.Suffix(", of commit ", commit))
 }
 
 func describeEnding(r *api.Rollout) string {

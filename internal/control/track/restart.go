@@ -66,6 +66,9 @@ func (tr Editor) orderRestart(cmd *api.Command, req *api.RestartRequest) error {
 	case hosts.IsEmpty():
 		return rejection.NotFoundf("%s has no host to restart%s: canaries, pinned and drained hosts are left out, and so are hosts that do not run it",
 			tr.Name(), fleet.Suffix(" with ", words))
+	case !tr.namedBut(req.Hosts, hosts).IsEmpty():
+		return rejection.Conflictf("%s cannot be restarted on %s: name no canary, no pinned or drained host, and none that does not run it",
+			tr.Name(), fleet.FirstNames(tr.registry.HostNames(tr.namedBut(req.Hosts, hosts))))
 	case tr.Restart != nil:
 		return rejection.Conflictf("%[2]s has ordered a restart of %[1]s, which has not ended: see `fleetwave status %[1]s`", tr.Name(), tr.Restart.By)
 	}
@@ -78,6 +81,15 @@ func (tr Editor) orderRestart(cmd *api.Command, req *api.RestartRequest) error {
 	}
 	tr.registry.Record(cmd.By, "ordered a restart of %s%s%s", tr.Name(), fleet.Suffix(" on the hosts with ", words), fleet.Suffix(": ", req.Reason))
 	return nil
+}
+
+// namedBut returns the hosts that a valid selector chooses by name, except for some.
+func (tr *Track) namedBut(selector *api.Selector, except *roaring.Bitmap) *roaring.Bitmap {
+	if selector.GetLabels()["name"] == nil {
+		return roaring.New()
+	}
+	named, _, _ := tr.registry.SelectHosts(selector)
+	return roaring.AndNot(named, except)
 }
 
 func (tr Editor) cancelRestart(by string, req *api.RestartRequest) error {
