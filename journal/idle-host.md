@@ -5,13 +5,16 @@
 A host with 50 idle services has an agent and 50 supervisors. The aim is 200 MB and 0.05 cores for them all. `test/bench/idle_host.py` measures that, with a front and the default
 health check of two requests a second for each. The agent, the supervisors and the programs are real. The programs are not counted.
 
-These are single runs on four cores of a busy virtual machine, with a load of 25 to 70, so the processor times are high. [Performance](../docs/PERFORMANCE.md#scale) has an idle machine's.
+These are single runs on four cores of a busy virtual machine, with a load of 25 to 70.
 
 | | Threads | Private MB | The agent's cores | The supervisors' |
 |---|--:|--:|--:|--:|
 | At first | 602 | 521 | 0.023 | 0.143 |
 | Idle supervisors keep to one processor and a tight heap (`footprint.go`) | 507 | 404 | 0.023 | 0.118 |
 | Fewer wake-ups | 466 | 398 | 0.007 | 0.087 |
+
+On an idle machine of 32 cores, in turn and with `--settle 12 --seconds 10`, the code before took 508, 500 and 504 MB, and 0.27, 0.23 and 0.23 cores. After both changes it took 424, 424 and 423 MB, and 0.117, 0.127 and 0.120 cores.
+**Both aims are missed.** I had expected less time there. Perhaps a core that has been asleep is slower.
 
 The second row comes from the work that was [set aside](work-set-aside.md), which measured its cost. A surge on an idle `http` front had one core for up to a second. It then passed 6,000 requests a second in place of 10,400,
 and none failed. A supervisor now looks at its load after each health check, so that lasts about half as long. This was not measured again.

@@ -96,6 +96,15 @@ In the second series the fleets shared all cores. *Before* has the build queue o
 
 `swell` has stricter targets of its own, and each run of a million hosts missed one: the last wave's goal took 1.27 and 1.04 s for 1, and the dead leader cost 5.1 s for 5.
 
+A third series had the changes for operators too, and was run once. To save time it played six fleets at once, three of them with 5,000 services. **That overloaded the machine,** which also waited 456 CPU seconds for its host.
+
+| Fleet | Result |
+|---|---|
+| 5,000 services, three times | **Out of time** at 400 s, soon after they had been added. |
+| A million hosts | Every answer was right. 50 services took 60 s, one rollout 18.3 s, and a dead leader cost 6.6 s. The largest controller had **7.8 GB**, and the idle leader used **0.35** cores. |
+| 120,000 with ten services | One rollout took 10.2 s, and ten **1.997** times that. |
+| 120,000, the slowest of three runs of each command | `status` 0.59 s, `events` 0.51, `where` 0.49, `report` 0.47, `history` 0.73, `hosts` 0.49, `doctor` **1.4** and `endpoints` of all hosts **2.1**. |
+
 ## The question for many machines
 
 *Does the code stay flat, and right, on more than 4,032 full hosts?* One machine cannot say. Stand-ins move no bytes and start no program, and a full host has some 35 threads. Neither mend in [full-links](full-links.md) has run on separate machines.
