@@ -54,7 +54,7 @@ func statusOfTryout(service string, t *api.Tryout, dashboard string) status {
 	case t.State == api.Tryout_STATE_RUNNING:
 		s.state, s.description = running, "Running on "+hosts
 	case t.State == api.Tryout_STATE_PASSED:
-		s.state, s.description = succeeded, fmt.Sprintf("Passed on %s, in %v", hosts, fleet.Millis(t.DurationMs))
+		s.state, s.description = succeeded, fmt.Sprintf("Passed, after %v", fleet.Millis(t.DurationMs)) // Some of its hosts may have left the count.
 	case t.State == api.Tryout_STATE_FAILED && t.Build == "":
 		s.state, s.description = failed, "It did not build"+more
 	case t.State == api.Tryout_STATE_FAILED:
