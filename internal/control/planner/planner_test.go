@@ -127,3 +127,13 @@ func TestABatchWaitsOnlyBrieflyToFill(t *testing.T) {
 		t.Error("the commit goes on waiting")
 	}
 }
+
+func TestATreeThatIsLikelyToPassStandsInForItsCommitsProbe(t *testing.T) {
+	for commits, wantsProbe := range map[int]bool{5: false, 50: true} {
+		b := busy(commits, 0, 0.03)
+		b.Commits[commits-1].Tree, b.Commits[commits-1].NeedsProbe = UnderWay, true
+		if plan := Plan(b, 0); (len(plan) > 0) != wantsProbe {
+			t.Errorf("with %d untried commits in that tree, the plan is %v", commits, plan)
+		}
+	}
+}

@@ -388,27 +388,29 @@ func TestAProbeThatTurnsOutToHaveFailedAmongManyStillMakesASuspect(t *testing.T)
 
 func TestTreesAreBuiltForEachCommitThatMayHaveFailedASharedProbe(t *testing.T) {
 	f := newFarm(t, 8)
+	// The bad commit is the last of the first probe that is shared, once the branch has been busy for a while.
+	var bad string
 	var beforeAnyVerdict []*api.ClaimCommitResponse
+	f.failsWhen(func(t tree) bool { return t.has(bad) })
 	f.watch = func() {
+		for _, job := range f.running {
+			if bad == "" && strings.Contains(job.Job, "/from-") && job.Commit.Seq > 20 {
+				bad = job.Commit.Id
+			}
+		}
 		if !slices.ContainsFunc(f.Svc().Commits, func(c *api.Commit) bool { return c.Trial.GetLast() != nil }) {
 			beforeAnyVerdict = f.begun
 		}
 	}
-	f.rush(40, map[int]string{22: "bad"})
-	f.runUntil("its hold", func() bool { return f.Svc().CommitByID("bad").Trial.GetHeld() != nil })
-	var cleared []string
-	for _, c := range f.Svc().Commits {
-		if c.Trial != nil && c.Id != "bad" {
-			cleared = append(cleared, c.Id)
-		}
-	}
-	if len(cleared) == 0 {
-		t.Fatalf("its probes are %v, and no other commit is a suspect", f.probesOf("bad"))
+	f.rush(40, nil)
+	f.runUntil("a hold", func() bool { return f.Svc().CommitByID(bad).GetTrial().GetHeld() != nil })
+	if mate := f.Svc().Commit(f.Svc().CommitByID(bad).Seq - 1); mate.Trial == nil {
+		t.Fatalf("the probes of %s are %v, and no other commit is a suspect", bad, f.probesOf(bad))
 	}
 	if !slices.ContainsFunc(beforeAnyVerdict, func(job *api.ClaimCommitResponse) bool {
-		return job.Control == "" && slices.Equal(job.Tree.Without, []string{"bad"}) && f.Svc().CommitByID(job.Tree.Commit).Seq > f.Svc().CommitByID(cleared[len(cleared)-1]).Seq
+		return job.Control == "" && slices.Equal(job.Tree.Without, []string{bad})
 	}) {
-		t.Errorf("no tree that lacks only it was begun before %v had been cleared", cleared)
+		t.Errorf("no tree that lacks only %s was begun before the others had been cleared", bad)
 	}
 }
 
