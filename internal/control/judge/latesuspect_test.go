@@ -43,3 +43,21 @@ func TestNoTreeShipsWithoutASuspectThatWasFoundAfterIt(t *testing.T) {
 		t.Errorf("the commit's hold is %v, and the tree without it is provisional: %t", back.Hold, a.Provisional)
 	}
 }
+
+// "broken" has passed a round with its fix, and its own tree has failed again before the fix's has had a long run.
+func TestASuspectStaysInTheTreeThatHasJustPassedItsRound(t *testing.T) {
+	round := &api.Round{Outcome: api.Round_OUTCOME_PASSED, OnHosts: true, Suspect: &api.Round_Side{Build: "fixed"}, Ended: &api.Stamp{}}
+	b := branchOf(&api.Commit{Id: "broken", Trial: &api.Trial{Last: round, Began: &api.Stamp{}}}, &api.Commit{Id: "fix"})
+	b.Remembered, b.Evidence = b.Commits, func(c *api.Commit, _ []string, _ int64) Evidence {
+		switch c.Id {
+		case "broken":
+			return Evidence{Status: Failed, Canaries: Standing{Failures: []*api.CanaryRun{{}}}}
+		case "fix":
+			return Evidence{Status: Untried, Settled: &api.BuildResult{Build: "fixed"}, NeedsLongRun: true}
+		}
+		return Evidence{Status: Passed}
+	}
+	if fix := Judge(b).Line[2]; len(fix.Lacks) > 0 {
+		t.Errorf("the fix's tree lacks %v", fix.Lacks)
+	}
+}

@@ -360,6 +360,11 @@ func (w *walk) fixedAlready(e *Entry, later []*api.Commit) bool {
 	return slices.ContainsFunc(later, func(c *api.Commit) bool {
 		isUndone := func(id string) bool { return w.isUndoneAt(id, c.Seq) }
 		evidence := w.Evidence(c, slices.DeleteFunc(slices.Clone(e.Lacks), isUndone), e.ClearedMs)
+		// That tree has just passed a round, and may yet need a longer run. To leave the suspect out again would cancel that run, every time.
+		if last := e.Trial.GetLast(); e.Suspect() && last.GetOutcome() == api.Round_OUTCOME_PASSED && last.OnHosts &&
+			evidence.Status == Untried && evidence.awaitsResult() && evidence.Settled.GetBuild() == last.Suspect.Build {
+			return true
+		}
 		provedMs := evidence.Settled.GetEnded().GetFleetMs()
 		if e.OnHosts() {
 			provedMs = evidence.Canaries.FirstPassedMs
