@@ -186,7 +186,7 @@ func (w *walk) nextInHearing(e *Entry, h *hearing) (first *Wanted) {
 		}
 		// A round on hosts takes half as long as one that fails to build. So it can wait until probes have shown most faults of its control.
 		if control.Status != Passed && willRun(e, next.Round, w.onTrial) {
-			next.Due = max(next.Due, fleet.Millis(control.Seen.GetFleetMs())+w.BuildTakes*3/4)
+			next.Due = max(next.Due, fleet.Millis(control.Seen.GetFleetMs())+w.BuildTakes*2/3)
 		}
 		counts := w.reachOf(next.Round) >= h.upTo && !Line(w.onTrial).ControlHasSuspect(e, next.Round, w.Find)
 		if counts && (first == nil || next.Due < first.Due) {
