@@ -25,7 +25,7 @@ What was found to be redundant:
 
 What differs from single rounds, to be honest about it:
 
-- The commit's two rounds overlap on the builders. They begin some 30 s apart, and on canaries the second starts that long after the first has ended. That is the pause that quick builds have always had.
+- The commit's two rounds overlap on the builders. They begin some 30 s apart on two builders, and on canaries the second starts that long after the first has ended. That is the pause that quick builds have always had.
 - On a branch that outruns the rounds, a held commit that was merged after the three late ones is not waited for, as no other such commit is. A whole round used to have it, by the way.
 - A branch counts as too busy to reach its tip if it had five pushes in each quarter of the time since the culprit's merge. The old test asks for a push in each of four tries, which is up to 80 minutes of history.
 
@@ -38,18 +38,22 @@ What differs from single rounds, to be honest about it:
 | All rounds at once, each on whichever builder asks (seeds 200 to 205) | 1,786 to 2,103 | A round beside another job took 580 s, not 300 |
 | A round that will fail to build begins at once, and one for hosts after three quarters of a build | 1,678 to 1,975 | |
 | **The builder's young job gives way** | **1,624 to 1,737** | 1.42 to 1.47 builds |
+| The same, with the final share of the builders, and runs on settled canaries (seeds 200, 206, 209 and 210) | 1,637 to 1,814 | 1.35 to 1.39 builds |
 | One control for all rounds of a hearing | not built | It would save 40% of a hearing's builds. A side that fails would no longer be built twice, so one flaky build could hide a fix. |
 
 ## Wrong guesses
 
 - *That a hearing is affordable on any day.* With 3% of bad commits, a culprit has about five later held ones, which makes 13 rounds. The first version took `rough` from 1.68 to 1.97 builds for each commit
   and reverted nothing, since the authors' fixes came first, and each commit that they freed made the later hearings worthless. So there is none with more than three later commits on trial, nor behind a held commit that has none.
-- *That hearings may go before probes, within a quarter of the builders.* With eight services that took the slowest 1% from 1,587 to 2,125 s. They now get only builders that nothing else wants.
+- *That hearings may go before probes, within a quarter of the builders.* With eight services that took the slowest 1% from 1,587 to 2,125 s. They now go first within an eighth, and otherwise get only builders that nothing else wants. With no part of their own they were 240 s late in `base`.
 - *That a round which is begun counts.* One that lacked a freed commit did not, so the judge asked for it again at once, without end. A simulation grew to 5 GB. The judge now applies the same test before it asks.
 - *That a branch which was busy during the wait has outrun the hearing.* A hearing that came 50 minutes late, on a branch that had long been quiet, would have passed over a fix that was waiting.
+- *That both sides of a round start together.* A round that followed another at once found one host still starting the stable release, so its side began 23 s late. The lab's checker rightly refused the revert that rested on it.
+  A hearing's runs now wait for hosts that have been free for the time of a start. Single rounds do not.
 
 ## What is left
 
 - A culprit with dependants needs one more round without them, after its hearing.
-- So does one for which a builder names a later commit as a possible fix: two more.
+- One for which a builder later names a possible fix needs two more.
+- The margin is thin. A bad commit that is merged just before the revert is due has the rounds begun again, and the slowest revert on the seeds 200 to 211 took 1,814 s.
 - On a rough day most culprits have no hearing, and wait for their authors, as before.

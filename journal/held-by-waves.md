@@ -10,7 +10,7 @@ and each got a rollout that put the first wave's hosts on the fault again.
 The end of that search is a round already. The parent's rollout has succeeded, and the commit's has been rejected by a verdict, beside hosts that ran the parent. It is now recorded as one (`judge/waves.go`).
 
 - **It takes a second rejection,** of a later tree with the commit. One outage can bar a sound build, and that commit must still ship with the next. The later tree is also the try of the newest commits as a fix.
-- **It never leads to a revert,** since neither side was built anew.
+- **It never leads to a revert,** since neither side was built anew. Nor does it count as one of the two losses in a row.
 - **Canaries cannot clear it.** Their pass only frees it for another rollout. That comes at once with a commit that needs it, or if the bar is lifted, and otherwise every 20 minutes.
   If that rollout is rejected, the commit is held again without a search.
 

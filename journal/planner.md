@@ -5,7 +5,7 @@
 [Probes](thirty-minutes.md) only said where to look. Each fault was still confirmed by its own tree and its parent's, and no later fault could show until the line had been built again without it.
 That is a build and a run for each fault, so ten an hour were the limit. `scenarios/days/rough.yaml` has 18, and twelve flaky builds. With version 0.4.0 its slowest 1% took 5,251 s.
 
-The floor is 625 s. Behind a commit that fails on canaries it is about 1,000 s: a probe, a round and two rollouts. Behind one that does not build it is 1,030 to 1,160 s, because a builder repeats the failed side of a round alone.
+The floor is 625 s. Behind a commit that fails on canaries it is about 1,000 s: a probe, a round and two rollouts. Behind one that does not build it was 1,030 to 1,160 s, because a builder repeated the failed side of a round alone, until [the second pass](#a-second-pass).
 
 ## The design
 
@@ -60,14 +60,7 @@ These were taken at different steps of the work, on one seed each, and one secon
 
 ## Reverts
 
-A culprit in `base` should be reverted within 30 minutes of its merge. **It is not: none is within 75.** Beyond two lost rounds, a revert waits for two rounds that have every commit merged until `revert_after`,
-for a round with each later held commit, which may be a fix that fails alone, and for rounds of the whole branch. A commit has one round at a time, and each takes 365 to 600 s.
-
-- To make those rounds side by side would take about 25 builds for each culprit, or 0.75 more for each commit of a rough hour. On paper it ends after 30 to 33 minutes, since the last commits that must be tried are merged after 16. It was not built.
-- [A patch](quick-reverts.patch) asks for less where builds are slow: one round with those commits, on a control that need not have passed, and none with other held commits. With it all five culprits of `base` were reverted, the slowest after 1,967 and 1,999 s (seeds 21 and 22).
-  It keeps the letter of P9, but would revert a commit whose fix fails alone, and then the fix. So it was not taken.
-
-A later culprit is still not named while an earlier one is held. It may only need that one, and no tree can show otherwise.
+At first no culprit in `base` was reverted within 75 minutes, since its rounds came one after another. [A patch](quick-reverts.patch) that asked for fewer was refused. [Hearings](hearings.md) make them side by side instead.
 
 ## Figures
 
@@ -90,12 +83,41 @@ The slowest 1%, in simulated seconds, while the planner was tuned. The fleets we
 
 `no-bad` pays 40 s for the second bake, and wins half of that back with more trees.
 
+## A second pass
+
+Each figure is the slowest 1% on one seed, so differences under 100 s say little. A day marked * was cut to ten hosts, without the lost rack. Later rows have the changes of earlier ones.
+
+| Change | Day and seed | Before | After |
+|---|---|--:|--:|
+| If a shared probe fails, trees are built without each of its commits in turn. Those without all of them were thrown away when the sound one was freed | `builders-20`, 103, together with hearings and with less sharing | 1,483 | 1,142 |
+| | `rough`*, 200 and 202 | 1,336; 1,102 | 1,332; 1,270. No gain showed |
+| **A build that fails in a suspect's first round is repeated on another builder at the same time,** and not afterwards on the same one. It must still fail twice | `rough`*, 200 and 202 | 1,332; 1,270 | 1,132; 1,075 |
+| | `base`, 200 | 1,053 | 976 |
+| A commit gets no probe while its own tree has a chance of 0.6 | `rough`*, 200 and 202 | 1.73 and 1.69 builds | 1.60 and 1.66 builds, at 1,082 and 1,047 s, with the next two rows |
+| | `rough-services`*, 200 and 201 | 1,401; 1,921 | 1,282; 1,775 |
+| Services share builders in step with their commits, and not equally. The busiest one's probes had been 400 s late | Not timed alone | | |
+| A planned tree on top of a fault no longer ranks its service behind all others. That had left one without probes for 380 s. A round waits up to 30 s for a builder that loses little by it, and later rounds give way to probes | Not timed alone | | |
+
+Tried and not taken:
+
+| Idea | Result |
+|---|---|
+| Probes only from 10 or 16 commits in the time of a build | Small services then build every tree, and again after each suspect: 1.96 to 2.30 builds for each commit on `rough-services`* |
+| Commits share a probe from 60% of the builders, with fewer trees | `rough`* takes 1.44 to 1.46 builds and 1,170 to 1,256 s. `base` takes 1,134 s, and its slowest revert 1,924 s. `rough-services`* still takes 2.0 builds |
+| A longer queue at the canaries before commits share a probe | 1,405 s against 1,367 s on `rough`* |
+| A sweep of twelve such settings over nine seeds | Every batch ran past its time limit and printed nothing. The settings above were compared on two seeds only |
+
+`explore --with slow-builds` found a suspect that passed a round with its fix, failed again in its own tree, and so cancelled the long run of the fix's tree, for ever. It now stays in a tree that has just passed its round.
+
 ## What is left
 
+- `rough-services` keeps every builder busy all the time, and takes about two builds for each commit. Rounds for reverts are a quarter of those, and revert a third of the culprits.
+- A bad commit that is the first of its branch has no parent for a control, and cost the commits behind it 1,880 s (`rough-services`*, seed 201).
+- A flaky build now costs three builds, of which one is stopped if another succeeds first. The repeat that saves 300 s behind a broken build is begun before anybody knows which it is.
 - Commits that fail only together are found one after another, by a search of the line. Three such pairs in 200 commits cost over 2,000 s.
-- A culprit that only waves show is named, and not held. A hold needs a lost round, and rounds are made on canaries.
 - A held commit that has been fixed may wait long for the round that frees it, since its rounds with other held commits go first.
-- A sound commit that has shared a probe with a bad one is out of the line for a round, which costs the commits behind it a build. That is the tail of `rough-services`.
 - Three outages within 15 minutes still cost about 2,100 s.
 - With very few builders and many faults, as in [knownbugs/M3](../test/knownbugs/M3), the rounds alone fill the builders.
-- A plan costs no more beyond 400 waiting commits, and is made at most once for each change, claim or second. But the judge still walks every waiting commit for each command.
+- An incident that begins before a service's first success may not end, since there is no stable release to try: `explore --seed 260040 --with slow-builds,reverts,canaries`. The rules from before this pass fail on that seed too.
+- A plan costs no more beyond 400 waiting commits. But the judge still walks every waiting commit for each command, and so does the log's encoder. On busy cores one more commit cost the leader
+  0.7 ms with 100 waiting, 3.5 ms with 1,000 and 13.5 ms with 5,000.
