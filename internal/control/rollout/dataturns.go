@@ -35,7 +35,10 @@ func (t *Term) withinProgramsBounds(svc *state.Service, chosen *roaring.Bitmap) 
 	case fleet.IsDataService(svc.Spec.Run):
 		programs = t.State.BoundedReaders(svc)
 	case len(svc.Stable().GetRun().GetReads()) > 0 && fleet.BoundsSwitching(svc.TurnPolicy()):
-		programs = []*state.Service{svc}
+		// A tryout has only a few of the program's hosts, and data may be restarting any of the others.
+		if whole, err := t.State.Service(svc.Name()); err == nil {
+			programs = []*state.Service{whole}
+		}
 	}
 	fitting := chosen
 	for _, program := range programs {
