@@ -38,3 +38,8 @@ build, as secrets are given, would be better, and is not built.
 
 A test sets every field under `api.Service` by reflection, one at a time, and reads it back with the parser's own tables. So a key that needs an exception fails as soon as it is added.
 `config` also parses its own output, and warns if that differs from the service.
+
+## What a second model found
+
+Setting a variable back while its new value was rolling out answered that nothing needed to roll out, since the stable release still had the old one. The order now compares with the
+running rollout too, names that, and follows the rollout after it.

@@ -222,3 +222,18 @@ func TestAVariableTakesNoFileThroughAFreezeThatAShipHasFailedToTake(t *testing.T
 	l.Must(succeed(settingsOpened(l), 3))
 	wantEnv(l, "FLAG:on")
 }
+
+func TestTakingBackAVariableThatIsRollingOutNeedsARollout(t *testing.T) {
+	l := New(t, 3, nil)
+	l.Must(setByTeam("FLAG", "off"))
+	shipped(l, "v1")
+	l.Must(setByTeam("FLAG", "on"))
+	id := settingsOpened(l)
+	revision := l.Must(setByTeam("FLAG", "off")).SettingsRevision
+	if again := l.Must(setByTeam("FLAG", "off")).SettingsRevision; revision == 0 || again != revision {
+		t.Errorf("the answers are revisions %d and %d", revision, again)
+	}
+	l.Must(succeed(id, 3))
+	settled(l)
+	wantEnv(l, "FLAG:off")
+}

@@ -86,7 +86,7 @@ func (tr Editor) SetVariables(by string, order *api.SetVariablesRequest, file *a
 	}
 	next := WithVariables(base, order)
 	if sameFile(next, base) && sameFile(file.Run, tr.Spec.Run) {
-		if len(goesOut) > 0 && tr.alters(goesOut...) { // It repeats a change that has yet to arrive.
+		if len(goesOut) > 0 && tr.needsRollout(goesOut[0]) { // It repeats a change that has yet to arrive.
 			return goesOut[0].Revision, nil
 		}
 		return 0, nil
@@ -107,7 +107,7 @@ func (tr Editor) SetVariables(by string, order *api.SetVariablesRequest, file *a
 	tr.Changes = slices.DeleteFunc(tr.Changes, func(c *api.SettingsChange) bool {
 		return slices.Contains(behind, c)
 	})
-	if tr.enqueue(by, change); tr.Stable() == nil || tr.alters(change) {
+	if tr.enqueue(by, change); tr.Stable() == nil || tr.needsRollout(change) {
 		revision = change.Revision
 	}
 	for _, c := range behind {
@@ -117,6 +117,12 @@ func (tr Editor) SetVariables(by string, order *api.SetVariablesRequest, file *a
 	}
 	tr.Spec = file
 	return revision, nil
+}
+
+// needsRollout reports whether a file differs from what hosts have, or from what the running rollout is giving them.
+func (tr *Track) needsRollout(file *api.SettingsChange) bool {
+	carried := func(c *api.SettingsChange) bool { return c.Run != nil && tr.carrying(c) && !sameFile(c.Run, file.Run) }
+	return tr.alters(file) || slices.ContainsFunc(tr.Changes, carried)
 }
 
 // filesLeftBehind returns the files that wait for a build or a thaw, and the newest if it has been rejected.

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
 func (a *app) setCommand() *cobra.Command {
@@ -72,11 +73,26 @@ func (a *app) setVariables(ctx context.Context, order *api.SetVariablesRequest, 
 	case detach:
 		return a.show(set, func() { a.printRollsOut(order.Service, set.Revision) })
 	}
+	a.awaitEarlierRollout(ctx, now.GetActiveRollout(), set.Revision)
 	rollout, err := a.awaitSettings(ctx, order.Service, set.Revision)
 	if err == nil {
 		err = a.watchRollout(ctx, rollout)
 	}
 	return afterOrder(err, "the variables have been set, but their rollout could not be followed")
+}
+
+// awaitEarlierRollout waits for a rollout that began before a revision was made. Until it has succeeded, a revision that takes its change
+// back is not due. The id may be empty.
+func (a *app) awaitEarlierRollout(ctx context.Context, id string, revision uint32) {
+	for noted := false; id != ""; noted = true {
+		r, err := a.client.GetRollout(ctx, &api.GetRolloutRequest{Rollout: id})
+		if err != nil || r.Ending != nil || r.SettingsRevision >= revision {
+			return
+		} else if !noted {
+			a.notef("Rollout %[1]s does not have this change, and finishes first. To stop it, run `fleetwave abort %[1]s`.", id)
+		}
+		wait.Sleep(ctx, settingsPoll)
+	}
 }
 
 // setSecretOf is `secret set`, for a secret that the service's programs get.
