@@ -25,7 +25,7 @@ Every caller also took a turn whenever more of the log was durable, only to comp
 Now a waiter leaves its work with the lock, and the holder runs it. The log goes first. Callers get as much time as links and steps, and take turns by name. The wait for durability needs no lock.
 
 **My guess that this bounded the builds was wrong.** On the starved machine about twice as many finished each second. On an idle one there were 20 to 50 a second with either lock, in three runs each.
-What bounds them there was not found. Those builds take no time, so it would not show with real ones. The lock stays because of the turns by name: see [what an operator waits for](#what-an-operator-waits-for).
+What bounds them there was not found. Those builds take no time, so it would not show with real ones. The lock stays for the starved case, and for the slowest rollback, which took half as long in the one run with turns by name. Neither is firm evidence.
 
 ## Fifty large services at once
 
@@ -40,7 +40,7 @@ A machine that starves its relays still rolls sound builds back at their deadlin
 
 ## What an operator waits for
 
-`swell` now runs `fleetwave status` and opens the dashboard's stream while the commit in 1,000 services ships. At first the slowest took 6 s and 20 s. These causes were found by reading, and mended together.
+`swell` now runs `fleetwave status` and opens the dashboard's stream while the commit in 1,000 services ships. At first the slowest took 6 s and 20 s. These suspects were found by reading, and changed together. [The last run](#every-run) shows that `status` has another.
 
 - Each call checks its caller's record under the lock, and waited behind the builders' thousand calls. Callers now take turns by name.
 - A follower passes a stream on through a window of 128 KB, which bounds what a slow watcher can cost it. The status of 5,000 services then takes seconds, and the watcher gives up after three. Answers of over a megabyte are now compressed, and a watcher of thousands of services gets one a second.
@@ -104,6 +104,10 @@ A third series had the changes for operators too, and was run once. To save time
 | A million hosts | Every answer was right. 50 services took 60 s, one rollout 18.3 s, and a dead leader cost 6.6 s. The largest controller had **7.8 GB**, and the idle leader used **0.35** cores. |
 | 120,000 with ten services | One rollout took 10.2 s, and ten **1.997** times that. |
 | 120,000, the slowest of three runs of each command | `status` 0.59 s, `events` 0.51, `where` 0.49, `report` 0.47, `history` 0.73, `hosts` 0.49, `doctor` **1.4** and `endpoints` of all hosts **2.1**. |
+
+Last, 5,000 services were played once on the idle machine, alone. The slowest rollback took 0.50 s, and the idle leader used 0.18 cores and 0.18 Mbit/s. Of 14 looks each, `status` took 0.73 s at the median and **5.4** at most,
+and the overview 0.97 and **1.4**. So the overview is nearly mended, and **the turns by name did not remove the slow `status`.** Its cause is not known. The next suspect is the connection on which a follower
+passes calls to the leader, which it shares with the builders' thousand.
 
 ## The question for many machines
 
