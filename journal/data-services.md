@@ -79,6 +79,9 @@ These are from four cores of a busy machine, one run each, with `scenarios/data/
 |---|---|---|---|
 | Twelve new shards on 36 hosts | 25 MB each, and a tenth of every link's rate | 25.0 s, or 1.25 floors. A host received at most 1.02 times its shard. | 1.3 and 1.1 |
 | The same with 5% changed | The same | A host received at most 5.4% of its shard. | 7% |
-| A flag, ten times | 72 hosts of 144, in nine regions | 2.0 to 2.5 s for the whole command, and no restart | 2 s |
+| A flag, ten times | 72 hosts of 144, in nine regions | 2.0 to 2.6 s for the whole command, in two runs, and no restart. **That misses the aim.** | 2 s |
+| A bad day, with 1 MB of data every 20 s | 22 hosts, 100 commits of which two are bad, and builds of 1 MB | Merge to healthy: p50 32.4 s and p99 44.5 s, against 31.4 s and 44.9 s without data. Both runs held the same two commits, and no other. | p99 within 10% |
+
+The checker failed both of those days under P8, for the script's own `apply`, of which it had no record. The script now gives `--hold`, with which a day of eight commits passes.
 
 `scenarios/data` also has two scripts that CI does not play, for lack of time in it. To run them, copy them into `cmd/fleetwave/testdata`.

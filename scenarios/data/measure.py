@@ -31,8 +31,8 @@ def write(name: str, content: bytes | bytearray) -> str:
     return path
 
 
-def apply(text: str) -> None:
-    fleetwave("apply", write("services.yaml", text.encode()))
+def apply(text: str, *flags: str) -> None:
+    fleetwave("apply", write("services.yaml", text.encode()), *flags)
 
 
 def timed(*args: str) -> float:
@@ -117,7 +117,7 @@ def day(options: argparse.Namespace) -> None:
     apply("name: model\nreaders: search\nrollout: {waves: [25, 100], bake: 5s, deadline: 6m}\n")
     fleetwave("ship", "model", write("model", os.urandom(1_000_000)))
     reads = "run:\n  reads:\n    model: {reload: watch, confirm: {command: readlink $DATA_MODEL}}\n"
-    apply(re.sub("^run:\n", reads, fleetwave("config", "search"), flags=re.M))
+    apply(re.sub("^run:\n", reads, fleetwave("config", "search"), flags=re.M), "--hold")  # An early commit takes it along.
     outcomes: list[subprocess.Popen[bytes]] = []
     while not select.select([sys.stdin], [], [], options.every or None)[0]:
         command = [os.environ["FLEETWAVE"], "ship", "model", write(f"model-{len(outcomes)}/model", os.urandom(1_000_000)), "--if-idle"]
