@@ -120,3 +120,34 @@ The load makes those figures say little about the simulator. The run also showed
 
 The planner was also played on 20 kinds of day that it had not been tuned to, most with 200 commits. [Its entry](planner.md#what-is-left) has what still misses. One more thing showed in `rough-hour-small`: a held commit
 whose fix was live waited through three rounds with other held commits, before it was tried with the fix alone.
+
+## After the second pass
+
+[That pass](planner.md#a-second-pass) and [hearings](hearings.md), at commit 338bea4b, beside the planner as it was at 1047383d. The seeds are 301, 302 and 303, to which nothing was tuned. Each was played once, since a seed
+always gives the same day. The times are the slowest 1% in simulated seconds. A dash is a run of the older commit that had not ended after 860 s on 32 shared cores.
+
+| Day | Target | Before | After | Builds for each commit, before | After | Culprits reverted, and the slowest in seconds |
+|---|--:|--:|--:|--:|--:|--:|
+| `corvane-rough-hour` | 1,500 | -; -; 1,182 | 1,071; 1,113; 1,166 | 1.56 | **1.71 to 1.79** | 8 of 54, 4,476 |
+| `days/rough` | 1,500 | 1,114; 1,170; 1,176 | 1,195; 1,103; 1,130 | 1.57 to 1.65 | **1.73 to 1.81** | 8 of 54, 4,346 |
+| `days/rough-steady` | 1,300 | 1,030; 1,325; 1,053 | 995; 1,005; 1,039 | 1.52 to 1.57 | 1.56 to 1.59 | 7 of 54, 1,884 |
+| `days/rough-services` | 1,500 | 1,573; -; - | 1,148; 1,301; 1,134 | 1.94 | **2.00 to 2.28** | 26 of 78, 4,135 |
+| `corvane-day` | 1,100 | -; -; - | 1,067; 1,081; 1,012 | | 1.45 to 1.46 | 27 of 27, 2,514 |
+| `slow-builds` | 1,000 | 1,017; 1,029; 1,028 | 930; 920; 933 | 1.42 | 1.34 to 1.37 | 27 of 27, 1,813 |
+| `days/base` | reverts in 1,800 | 1,034; 1,020; 1,019 | 937; 927; 910 | 1.41 to 1.43 | 1.34 to 1.37 | 15 of 15, 1,771 |
+| `days/clustered` | 1,200 | 1,028; 1,031; 1,046 | 955; 959; 976 | 1.46 to 1.49 | 1.40 to 1.42 | 0 of 15 |
+| `days/bad-3` | 1,200 | 1,031; 1,042; 1,032 | 990; 961; 971 | 1.59 to 1.60 | 1.58 to 1.63 | 0 of 27 |
+| `days/builders-20` | 1,400 | 1,240; 1,240; 1,247 | 1,155; 1,136; 1,183 | 0.92 | 1.14 to 1.17 | 3 of 15, 2,473 |
+| `days/no-bad` | 698 | 709; 745; 709 | **709; 745; 709** | 1.32 | 1.09 to 1.10 | |
+| `bad-day` | 52 | 59; 56; 50 | **59; 56;** 50 | 1.29 to 1.45 | 1.29 to 1.45 | 0 of 18 |
+| `corvane-bad-day` | no slower | -; -; - | **396; 535; 737** | | **1.72 to 2.17** | 0 of 27 |
+
+Misses are in bold. The older commit reverted two culprits of `rough-services`, and no other. In no run was a sound commit held, reverted or overtaken, no counted host ran a bad build, and no check failed.
+
+- **`rough` is no faster on these seeds,** and now takes more than 1.7 builds for each commit. The gain that two tuning seeds had shown was mostly in their bad luck.
+- **The extra builds are probably those of hearings.** With hearings switched off, `rough-services` cut to ten hosts took 1,194 s and 1.65 builds on the seed 200, and reverted 1 culprit of 26.
+  With them it took 1,282 s and 2.10 builds, and reverted 11. That was measured too late to act on. A budget of builds for hearings would be the next step.
+- **`rough-services` can still miss 1,500 s.** On the tuning seed 201 it took 1,775 s, behind a bad commit that was the first of its branch.
+- **`corvane-bad-day` is slower than the 355 to 386 s on record,** which are version 0.2.0's, on other seeds and in the old simulator. Whether this pass or an earlier change did that is not known, and its wide spread has not been looked into.
+- **`clustered` and `bad-3` revert nothing.** Their traces were not read. A culprit with more than three later ones on trial has no hearing, which would explain it.
+- The targets of `no-bad` and `bad-day` are 0.4.0's figures on the seeds 101 to 103.
