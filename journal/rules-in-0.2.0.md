@@ -9,7 +9,7 @@ a database or a package mirror may have gone down in between. So it only makes t
 
 In its *trial*, the suspect and its parent are started afresh at the same time, on canaries in the region that failed, and then again
 with the hosts swapped. The parent serves a whole bake in the second round. Meanwhile one builder makes both again, and only a trial of that pair
-can convict, because an old build may differ in more than the commit. The suspect is then built once more, and must fail in that build too, in case a mirror healed between the two. With [your own CI](../docs/SERVICE-FILE.md#builds-from-your-own-ci) there is no such pair, so the published builds are compared.
+can convict, because an old build may differ in more than the commit. The suspect is then built once more, and must fail in that build too, in case a mirror healed between the two. With [your own CI](../docs/BRANCHES.md#builds-from-your-own-ci) there is no such pair, so the published builds are compared.
 
 A round counts only if the parent was running when the suspect failed. If it keeps being too late for that, it is started first, and if it is slow to become ready, so much sooner that the two are ready together.
 
