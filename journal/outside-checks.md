@@ -11,6 +11,9 @@ Both ran with seed 1, before any of [the bugs](bugs/README.md) was fixed. The fi
     FAIL: 25 violations in 14 of 47 scenarios, 2 conflicts, 0 harness errors; 301 rollouts, 961 faults, 733 orders, 2900 starts, 118991 requests, 597 s, seed 1
     FAIL: 37 of 73 scenarios failed, 72 violations, 0 harness errors; 557 commits, 42 reverts, 453 rollouts, 157 faults, 5634 starts, 159015 requests, 53609 answers of where, 880 s, seed 1
 
+Each scenario that failed is listed with its bug in the two folders' READMEs: F1 to F10, C1 and H17, and T1 to T28. Of the trains' 37, 33 failed for their own bug.
+`secrets`, `random-day` and `random-day-with-ci` met T10, and `random-day-without-canaries` met T7. Those four depend on timing: a random day that passes once does not show that a bug has gone.
+
 ## At e610f9b
 
 Somebody who wrote none of the fixes ran both checks, whole and unchanged, with new seeds: 7301 for `check/fleet`, and 7302 for `check/trains`.

@@ -38,3 +38,17 @@ shipping commits, and the page on production assumed the package; both were mend
 - `ship --build` of a build that all hosts hold says that all of it had to move.
 - After a restore and `keep`, `where` says "which unknown took back". It can also name the newest withdrawn rollout for a commit that shipped in an earlier one.
 - A failure on canaries names the host twice, and `logs program --failing` finds no host just after one.
+
+## Rewriting for a first reading
+
+The short manual had become hard to read. Conditions were stacked in one sentence, pronouns were far from their nouns, and each fixed bug had left a clause. The changelog had grown to 10,700 words, half of them fixes.
+
+| Choice | Other option | Why |
+|---|---|---|
+| Each promise is an example, then its text in short sentences, then its limits. | Keeping the texts word for word, under a plainer summary. | A summary is a second promise, and would drift. The old and new texts were compared clause by clause, by the model that wrote the new ones. `test/check/PROMISES.md` keeps the wording that the checks were written from. |
+| *Outcome* and *minimum quorum* replace *ending* and *bare majority*. | Also *blocklist* for *bar*, and *request* for *order*. | `unbar` is a command, and *request* already means a client's. The API's `ending` and some messages keep the old words, and the terms say so. |
+| The lists of fixes moved to [fixes-in-0.4.0](fixes-in-0.4.0.md) and [changes-in-0.3.0](changes-in-0.3.0.md). | Deleting them. | Some rules stood nowhere else. Those that a user can act on went into the manual first. |
+| Every upgrade step of older releases stays. | Keeping only the newest release's. | A fleet must be upgraded one release at a time, so its owner needs them all. |
+
+The aim was also to be shorter, and that held only for the changelog. Splitting a stacked sentence and adding an example take words, so the pages on promises and architecture grew by about 1,000 and 1,400.
+The runbook said that controllers elect no leader if a write takes over 5 s, where the promises said 20 s. That is what a fact on two pages costs.
