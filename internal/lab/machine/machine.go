@@ -27,6 +27,8 @@ type Config struct {
 	Within func(func() error) error
 	// Exited, if set, is called if the main process exits by itself.
 	Exited func(status string)
+	// Unwatched says to look at an agent's memory only when Usage is called.
+	Unwatched bool
 }
 
 // A Machine is safe for concurrent use.
@@ -76,7 +78,7 @@ func Boot(c Config) (*Machine, error) {
 		defer close(ended)
 		m.listen(news, c.Exited)
 	}()
-	if slices.Contains(c.Command, "agent") {
+	if slices.Contains(c.Command, "agent") && !c.Unwatched {
 		go m.sampleMemory(ended)
 	}
 	return m, nil

@@ -49,7 +49,7 @@ func ReadAddresses(path string, plan *network.Plan) (peers []netip.AddrPort, err
 		peers = append(peers, peer)
 	}
 	if len(peers) != len(plan.Machines) {
-		return nil, fmt.Errorf("%s has %d addresses, but the scenario has %d racks: give one for each",
+		return nil, fmt.Errorf("%s has %d addresses, but the scenario needs %d machines: give one for each",
 			path, len(peers), len(plan.Machines))
 	}
 	return peers, nil

@@ -41,6 +41,30 @@ func TestAPlanForAThousandMachines(t *testing.T) {
 	}
 }
 
+func TestServersThatAreKeptApartShareNoMachine(t *testing.T) {
+	s, err := scenario.Load("../../../scenarios/machines-504.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	plan, err := NewPlan(s)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const racks, servers = 8, 13
+	if len(plan.Machines) != racks+servers {
+		t.Fatalf("the plan has %d machines", len(plan.Machines))
+	}
+	for index, m := range plan.Machines {
+		for i, n := range m.Nodes {
+			misplaced := plan.MachineOf(n.Name) != index || n.Region != m.Region || (n.Role == scenario.Host) != (index < racks)
+			sharesWithServer := index >= racks && i > 0 && n.Role != scenario.Builder
+			if misplaced || sharesWithServer {
+				t.Errorf("%s is node %d on machine %d of %s", n.Name, i, index, m.Region)
+			}
+		}
+	}
+}
+
 func TestQueuesDoNotMoveAClock(t *testing.T) {
 	const ahead, ms = 7 * time.Hour, time.Millisecond
 	w := &clockWatch{offsets: map[sessionID]offset{}}

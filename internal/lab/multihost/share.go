@@ -25,6 +25,8 @@ import (
 const (
 	samplesFile  = "samples.jsonl"
 	samplePeriod = time.Second
+	// nodesPerSample is how many nodes' processes are read in the mean sample. Reading eighty each second takes half a core.
+	nodesPerSample = 16
 	// usedFile marks a data folder that a share has run in.
 	usedFile = "used"
 	// carrierPriority keeps packets moving while the hosts are busy, as a real network does.
@@ -98,7 +100,8 @@ func takeSamples(ctx context.Context, bed *testbed.Bed, s sample) error {
 	if err := atomicfile.SyncDir(bed.Out); err != nil {
 		return err
 	}
-	for busy := machine.MeterCores(); ; {
+	busy, usageEvery := machine.MeterCores(), max(len(bed.Nodes())/nodesPerSample, 1)
+	for taken := 0; ; taken++ {
 		if s.Final = !wait.Sleep(ctx, samplePeriod); s.Final {
 			bed.RecordFinalProbes(context.Background())
 		}
@@ -106,7 +109,10 @@ func takeSamples(ctx context.Context, bed *testbed.Bed, s sample) error {
 		if s.BusyPercent, busy = busy(), machine.MeterCores(); !(s.BusyPercent >= 0) {
 			s.BusyPercent = 0
 		}
-		s.Usage, s.ProbeRequests = bed.Usage(), bed.ProbeRequests()
+		if s.Final || taken%usageEvery == 0 {
+			s.Usage = bed.Usage()
+		}
+		s.ProbeRequests = bed.ProbeRequests()
 		if s.Traffic, err = bed.Network.Traffic(); err != nil {
 			return err
 		}

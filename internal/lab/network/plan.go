@@ -18,7 +18,7 @@ const (
 
 // A Plan spreads a fleet over separate machines. Each works it out for itself, from the scenario alone.
 type Plan struct {
-	// Machines has one for each rack, in the scenario's order.
+	// Machines has one for each rack, in the scenario's order, and then one for each server that is kept apart.
 	Machines []Machine
 	ips      map[string]netip.Addr
 }
@@ -30,7 +30,8 @@ type Machine struct {
 	Nodes []scenario.Node
 }
 
-// NewPlan deals each region's controllers, stores and relays over its racks. Builders go with the first store.
+// NewPlan deals each region's controllers, stores and relays over its racks, unless the fleet keeps its servers apart.
+// Builders go with the first store.
 func NewPlan(f *scenario.Fleet) (*Plan, error) {
 	p := &Plan{ips: map[string]netip.Addr{}}
 	first, dealt := map[string]int{}, map[string]int{}
@@ -41,9 +42,6 @@ func NewPlan(f *scenario.Fleet) (*Plan, error) {
 		first[r.Name] = len(p.Machines)
 		p.Machines = append(p.Machines, slices.Repeat([]Machine{{Region: r.Name}}, r.Racks)...)
 	}
-	if len(p.Machines) > maxMachines {
-		return nil, fmt.Errorf("there are addresses for %d machines, and the scenario has %d racks", maxMachines, len(p.Machines))
-	}
 	for _, n := range f.Nodes() {
 		index := first[n.Region] + n.Rack
 		switch n.Role {
@@ -51,10 +49,17 @@ func NewPlan(f *scenario.Fleet) (*Plan, error) {
 		case scenario.Builder:
 			index = p.MachineOf(scenario.FirstStore)
 		default:
+			if f.ServersApart {
+				index, p.Machines = len(p.Machines), append(p.Machines, Machine{Region: n.Region})
+				break
+			}
 			index = first[n.Region] + dealt[n.Region]%f.Region(n.Region).Racks
 			dealt[n.Region]++
 		}
 		p.place(n, index)
+	}
+	if len(p.Machines) > maxMachines {
+		return nil, fmt.Errorf("there are addresses for %d machines, and the scenario needs %d", maxMachines, len(p.Machines))
 	}
 	return p, nil
 }

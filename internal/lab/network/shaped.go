@@ -1,6 +1,7 @@
 package network
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -177,6 +178,8 @@ func (n *shaped) plug(node scenario.Node, ns *namespace, device string) (ip neti
 		model = segment{isRack: true, uplink: link{mbit: spec.RackUplinkMbit}}
 	case scenario.Store, scenario.Builder:
 		p.mbit, model = 0, segment{isStore: true, uplink: link{mbit: n.fleet.StoreMbit}}
+	default:
+		p.mbit = cmp.Or(n.fleet.ControlMbit, p.mbit)
 	}
 	if p.segment, err = n.segment(r, segmentOf(node), model); err != nil {
 		return ip, err

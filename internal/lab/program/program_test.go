@@ -154,3 +154,12 @@ func TestAnEditOfManyFilesLeavesTheOthersAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestAFreshBuildsSizeLastsUntilAnotherIsGiven(t *testing.T) {
+	large := NewPayload(1e6, 1).Next(scenario.Content{Kind: scenario.Fresh, SizeMB: 3})
+	next := large.Next(scenario.Content{Kind: scenario.Fresh})
+	small := next.Next(scenario.Content{Kind: scenario.Fresh, SizeMB: 2})
+	if large.SizeBytes != 3e6 || next.SizeBytes != 3e6 || small.SizeBytes != 2e6 {
+		t.Errorf("the sizes are %d, %d and %d", large.SizeBytes, next.SizeBytes, small.SizeBytes)
+	}
+}

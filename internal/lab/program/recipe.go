@@ -5,6 +5,7 @@
 package program
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -56,6 +57,7 @@ func (p Payload) Next(c scenario.Content) Payload {
 	switch c.Kind {
 	case scenario.Fresh:
 		p.Key, p.Path, p.Edits = rand.Text(), "", nil
+		p.SizeBytes = cmp.Or(int64(c.SizeMB*1e6), p.SizeBytes)
 	case scenario.File:
 		p.Path, p.Edits = c.Path, nil
 	case scenario.Edit, scenario.Relink:

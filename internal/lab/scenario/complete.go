@@ -126,6 +126,8 @@ func (c *completion) fleet() {
 	c.within("disk_mb_s", f.DiskMBPerS, maxNumber)
 	c.within("wan_cap_mbit", f.WANCapMbit, maxNumber)
 	c.within("host_memory_mb", f.HostMemoryMB, maxNumber)
+	c.within("control_mbit", f.ControlMbit, maxNumber)
+	c.within("probe_every_s", float64(f.ProbeEvery), maxNumber)
 	c.need(min(f.Cores.Store, f.Cores.Builder, f.Cores.Host) >= 0, "cores cannot be negative")
 	orDefault(&f.Cores.Store, 32)
 	orDefault(&f.Cores.Builder, 32)
@@ -306,6 +308,8 @@ func (c *completion) content(v *Content) {
 	orDefault(&v.Kind, Fresh)
 	c.oneOf("content.kind", v.Kind, Fresh, Edit, Relink, Same, File)
 	c.need((v.Kind == File) == (v.Path != ""), "content.path goes with the kind file, and with no other")
+	c.need(v.SizeMB == 0 || v.Kind == Fresh, "content.size_mb goes with the kind fresh, and with no other")
+	c.within("content.size_mb", v.SizeMB, maxNumber)
 	if v.Kind == Relink {
 		v.Shifts = true
 		orDefault(&v.EveryBytes, 256)

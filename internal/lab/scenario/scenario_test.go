@@ -59,6 +59,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		{"bake_s", "bakes", `"bakes"`},
 		{"age_s", "ages", `"ages"`},
 		{"kind: fresh", "kind: stale", `step 1: content.kind is "stale"`},
+		{"kind: fresh", "kind: same, size_mb: 5", "content.size_mb goes with the kind fresh"},
 		{"stores: [us-east", "stores: [mars", `"mars"`},
 		{"step: 2", "step: 3", "fault 4: when needs at_s, or a step between 1 and 2"},
 		{"[5, 25, 100]", "[5, 25]", "must end in 100"},

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -108,7 +109,7 @@ func (svc *service) nextPayload(content scenario.Content) program.Payload {
 // payloadOf returns the model of a real payload.
 func (svc *service) payloadOf(of program.Payload) (*payload, error) {
 	if svc.starts[of.Key] == nil {
-		size := svc.SizeBytes()
+		size := cmp.Or(of.SizeBytes, svc.SizeBytes())
 		if of.Path != "" {
 			info, err := os.Stat(of.Path)
 			if err != nil {

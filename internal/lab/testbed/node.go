@@ -221,7 +221,9 @@ func (n *Node) boot() (err error) {
 	args, env := n.command()
 	n.bed.Recorder.Record(history.Event{Node: &n.Node})
 	return n.change(func() error {
-		n.machine, err = machine.Boot(machine.Config{Command: args, Env: env, Log: n.log, Within: n.Do, Exited: n.exited})
+		n.machine, err = machine.Boot(machine.Config{
+			Command: args, Env: env, Log: n.log, Within: n.Do, Exited: n.exited, Unwatched: n.bed.sharing(),
+		})
 		if err == nil && n.support.SnapshotAge > 0 {
 			n.bed.workers.Go(func() { n.takeSnapshots(n.support.SnapshotAge) })
 		}

@@ -46,14 +46,15 @@ func (b *Bed) startProbes(host *Node) {
 // probe sends requests to the service on one host until the context ends. Each request opens a new connection, so that it
 // fails if the port is closed even briefly.
 func (s *Service) probe(ctx context.Context, host *Node, requests *atomic.Int64) {
+	period := max(probePeriod, s.bed.Scenario.Fleet.ProbeEvery.Duration())
 	// Start at a random moment, so that the hosts' probes are not synchronised.
-	wait.Sleep(ctx, rand.N(probePeriod))
+	wait.Sleep(ctx, rand.N(period))
 	var last *history.Probe
 	if s.bed.sharing() && s.bed.Multihost.Resumed {
 		// The host answered before the machine stopped, so failures count from the start.
 		last = new(history.Probe)
 	}
-	for ticks := time.Tick(probePeriod); ; {
+	for ticks := time.Tick(period); ; {
 		p := s.ask(ctx, host, "/")
 		if ctx.Err() != nil {
 			return
