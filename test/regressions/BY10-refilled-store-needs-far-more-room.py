@@ -9,7 +9,8 @@ def scenario():
     store = queue_builds(30, 20, related=True)
     builds, before = store.whole(), store.megabytes()
     store.stop(), must('cp', '-a', store.data, 'old-disk')
-    store.new_disk(5 * before + 40)
+    allowed = 5 * before + 40
+    store.new_disk(allowed + 10 * 21)  # With less than ten builds' room to spare, the fleet gives waiting builds up.
     if CONTROL:
         must('cp', '-a', 'old-disk/.', store.data)
     store.start().await_up()
@@ -17,7 +18,7 @@ def scenario():
     print(f'{builds:.0f} builds took {before} MB; now {store.whole():.0f} take {store.megabytes()} MB\n' + store.tail(1))
     build('99', 20)
     code = finish(background('ship', '-s', 'web', 'v99', '--despite-freeze'), 30)
-    return store.whole() < builds or code != 0
+    return store.whole() < builds or code != 0 or store.megabytes() > allowed
 
 
 main(scenario)
