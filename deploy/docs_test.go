@@ -62,6 +62,21 @@ func TestTheGuideWordForWord(t *testing.T) {
 	t.Log(served)
 }
 
+func TestTheWalkThroughWordForWord(t *testing.T) {
+	t.Parallel()
+	devtest.Long(t)
+	devtest.Need(t, "git", "python3", "curl")
+	program := devtest.Build(t, "fleetwave", t.TempDir())
+	// For its first second, which no reader is quick enough to meet, a fleet refuses what only upgraded controllers know.
+	const awaitMigrations = "until fleetwave freeze --fleet -m new; do sleep 0.2; done; fleetwave thaw --fleet\n"
+	output := runScript(t, `fleetwave dev -- bash -euxo pipefail -c "$STEPS"`, program, "STEPS="+awaitMigrations+commandsOf(t, "../docs/WALKTHROUGH.md"))
+	for _, promised := range []string{`Hosts +6`, `Canaries +3 more`, `Tryout .* passed on `} {
+		if !regexp.MustCompile("(?m)^" + promised).MatchString(output) {
+			t.Errorf("nothing matches %s in\n%s", promised, output)
+		}
+	}
+}
+
 func TestTheAPIExamplesAndTheCIRecipe(t *testing.T) {
 	t.Parallel()
 	devtest.Need(t, "curl", "jq")

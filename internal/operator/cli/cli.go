@@ -113,6 +113,16 @@ func usageError(format string, args ...any) error {
 // Commands returns the tree of commands, from which their reference is generated.
 func Commands() *cobra.Command { return new(app).root() }
 
+// CheckLine reads a command line as Main does, and returns what is wrong with it. It runs nothing.
+func CheckLine(line []string) error {
+	root := new(app).commandFor(line)
+	root.SetOut(io.Discard)
+	if c, _, err := root.Find(line); err == nil {
+		c.RunE = func(*cobra.Command, []string) error { return nil }
+	}
+	return root.Execute()
+}
+
 // commandFor returns the tree of commands, ready to run a command line.
 func (a *app) commandFor(line []string) *cobra.Command {
 	root := withStrictBuiltins(a.root())

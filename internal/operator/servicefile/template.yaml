@@ -5,7 +5,7 @@ name: "NAME"
 # source:
 #   repository: https://git.example.com/NAME.git
 #   branch: main
-#   build: go build -o out/NAME .    # run by sh, in the checkout
+#   build: go build -o out/NAME .    # run by bash, in the checkout
 #   output: out                      # the file or folder that the command leaves
 #   on_culprit: revert               # later commits ship without a bad one, which is then reverted; builders must be able to push
 
