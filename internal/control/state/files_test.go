@@ -162,3 +162,13 @@ func TestARollbackTakesNoHostOffAFolderThatTheRunningRolloutHasAdded(t *testing.
 	rejected(l, rollbackBy(&api.RollbackRequest{To: BuildID("v1")}), "run.data")
 	l.Must(abortOrder(running))
 }
+
+func TestTheRefusalOfSuchARollbackSaysHowEarlierStagesLeaveTheBuild(t *testing.T) {
+	l := New(t, 3, nil)
+	shipped(l, "v1")
+	inStages(l, 2)
+	applyRun(l, false, func(run *api.Run) { run.Data, run.Replace = "new", api.Run_REPLACE_STOP_FIRST })
+	shipped(l, "v2")
+	entered(l, 1, l.Svc().Stable().Sequence)
+	rejected(l, rollback(), "`fleetwave ship --build "+fleet.Short(BuildID("v1")))
+}

@@ -1,6 +1,8 @@
 package track
 
 import (
+	"fmt"
+
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -82,11 +84,18 @@ func (tr *Track) checkRunningKeepsFiles() error {
 	if r.GetPrevious() == nil || len(r.Waves) == 0 {
 		return nil
 	}
-	if key := fleet.DroppedFolder(r.Release.Run, r.Previous.Run); key != "" {
-		return rejection.Conflictf("hosts may have served with the new %s of rollout %s, which a rollback does not take back. To go back "+
-			"without what they wrote there, run `fleetwave abort %[2]s`. To keep it, let the rollout succeed, and then ship the build that you want", key, r.Id)
+	key := fleet.DroppedFolder(r.Release.Run, r.Previous.Run)
+	if key == "" {
+		return nil
 	}
-	return nil
+	earlierStages := ""
+	if r.StageIndex > 0 && r.Previous.Build != r.Release.Build {
+		earlierStages = fmt.Sprintf(" The stages before stay on build %s until you run `fleetwave ship --build %s -s %s --despite-freeze`, "+
+			"which keeps their files.", fleet.Short(r.Release.Build), fleet.Short(r.Previous.Build), tr.Name())
+	}
+	return rejection.Conflictf("hosts may have served with the new %s of rollout %s, which a rollback does not take back. "+
+		"To go back without what they wrote there, run `fleetwave abort %[2]s`.%[3]s "+
+		"To keep it, let the rollout succeed, and then ship the build that you want", key, r.Id, earlierStages)
 }
 
 // checkLabelsKeepFiles refuses labels that put a host in a stage which has yet to get a folder that the host writes to.
