@@ -56,6 +56,12 @@ func pinnedTo(goal *api.Goal, h *host) *api.Release {
 	return nil
 }
 
+func isInAPin(pins []*api.Pin, h *host) bool {
+	return slices.ContainsFunc(pins, func(pin *api.Pin) bool {
+		return !track.IsTryoutPin(pin) && fleet.Hosts(pin.Hosts).Contains(h.Number) && !fleet.Hosts(pin.Leaving).Contains(h.Number)
+	})
+}
+
 // checkPins follows each command that has been carried out.
 func (c *checker) checkPins(cmd *api.Command) {
 	w, svc := c.w, c.w.service()
@@ -64,13 +70,14 @@ func (c *checker) checkPins(cmd *api.Command) {
 	}
 	for _, h := range w.hosts {
 		if cmd.GetBeginTerm().GetLostEntries() { // Orders and rollbacks that nobody had been told of may be gone.
-			h.pinnedTo, h.wantedPinned = pinnedTo(svc.Goal, h), slices.ContainsFunc(svc.Pins, func(pin *api.Pin) bool {
-				return !track.IsTryoutPin(pin) && fleet.Hosts(pin.Hosts).Contains(h.Number) && !fleet.Hosts(pin.Leaving).Contains(h.Number)
-			})
+			h.pinnedTo, h.wantedPinned = pinnedTo(svc.Goal, h), isInAPin(svc.Pins, h)
 			continue
 		}
-		if order := cmd.GetPin(); order != nil && fleet.Selects(order.Hosts, h.Node) && !h.isCanary() {
-			h.wantedPinned, h.orderedOut = true, true
+		if order := cmd.GetPin(); order != nil && fleet.Selects(order.Hosts, h.Node) {
+			// An excluded host is no canary, once it has left its group.
+			if !h.isCanary() || w.Log.Truth.Host(h.Number).ExcludedBecause != "" && isInAPin(svc.Pins, h) {
+				h.wantedPinned, h.orderedOut = true, true
+			}
 		} else if order := cmd.GetUnpin(); order != nil && fleet.Selects(order.Hosts, h.Node) {
 			h.wantedPinned = false
 		}
