@@ -3,13 +3,14 @@ Right: a request that needs under half of drain never fails. It takes up to thre
 import shutil, threading, time
 
 from harness.hosts import HOST, QUICK, main, ship, small_fleet, supervisor_of
-from harness.rig import BINARY, CONTROL, apply, get, must_fw, need, processes, until, web, web_service
+from harness.rig import BINARY, CONTROL, apply, fw, get, must_fw, need, processes, until, web, web_service
 
 
 def scenario():
     small_fleet()
     shutil.copy(BINARY, 'next')
     open('next', 'ab').write(b'next')
+    need(until(lambda: '1 of 1 are present' in fw('doctor')[1], 60), 'the host is not present')
     must_fw('upgrade', 'next', '--waves', '100', '--bake', '0s')
     web('build', handle=f'if self.path == "/report": time.sleep({0.1 if CONTROL else 5})')
     apply(web_service(QUICK, ', drain: 20s'))
