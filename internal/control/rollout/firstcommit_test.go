@@ -55,3 +55,21 @@ func TestABadFirstCommitIsHeldAfterABuildThatWasShippedByHand(t *testing.T) {
 	w.mergeEvery(40*time.Second, "bad a b")
 	w.wantInTheEnd("a b", "bad")
 }
+
+// There is no stable release to show that the outage is over, and no tree with the first commit can.
+func TestAnOutageInTheTrialOfABadFirstCommitComesToAnEnd(t *testing.T) {
+	for merged, live := range map[string]string{"bad a": "a", "bad a b": "a b", "bad1 bad2 a": "a"} {
+		for _, lasts := range []time.Duration{10 * time.Second, 3 * time.Minute} {
+			t.Run(fmt.Sprint(merged, " for ", lasts), func(t *testing.T) {
+				w := newWorldWithNothingLive(t)
+				w.merge(merged)
+				w.runUntil("a round", func() bool { return w.Svc().Commit(1).GetTrial().GetOpen() != nil })
+				outage := w.until(lasts)
+				w.failsWhen(func(t tree) bool { return outage() || t.hasBad() })
+				w.runUntil("an incident", w.inIncident)
+				w.runUntil("a stable release", func() bool { return w.Svc().Stable() != nil })
+				w.wantLive(live, 3*time.Minute)
+			})
+		}
+	}
+}
