@@ -60,22 +60,6 @@ func (br *Branch) LeastBuildTime() time.Duration {
 	return fleet.Millis(until.FleetMs - first.Seen.FleetMs)
 }
 
-// UsualStartTime returns how much longer than their bakes the latest runs that passed on canaries have taken, at the least. It is zero if none has.
-func (br *Branch) UsualStartTime() time.Duration {
-	var tookMs []int64
-	for _, run := range slices.Backward(br.CanaryRuns) {
-		if len(tookMs) == timedBuilds {
-			break
-		} else if run.Result == api.CanaryRun_RESULT_PASSED && run.Commit != "" {
-			tookMs = append(tookMs, run.Ended.FleetMs-run.Opened.GetFleetMs()-max(run.LongBakeMs, br.Spec.Policy.GetBakeMs()))
-		}
-	}
-	if len(tookMs) == 0 {
-		return 0
-	}
-	return fleet.Millis(max(0, slices.Min(tookMs)))
-}
-
 // buildsAreSlow is false for a service that may not leave commits out, whose trees are all built in order.
 func (br *Branch) buildsAreSlow() bool {
 	return fleet.HoldsCommits(br.Spec.Source) && br.LeastBuildTime() >= min(slowBuild, max(quickBuild, 2*fleet.Millis(br.Spec.Policy.GetBakeMs())))

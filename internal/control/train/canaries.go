@@ -186,12 +186,17 @@ func (k *Canaries) againWithin(svc *state.Service) time.Duration {
 	return 0
 }
 
-// freeGroups returns the free groups, best first. One that has only just returned to the stable release has permits that must run
-// out first.
+// freeGroups returns the free groups, best first.
 func (k *Canaries) freeGroups() []*canaryGroup {
 	free := slices.DeleteFunc(slices.Clone(k.groups), func(g *canaryGroup) bool { return !g.free })
-	slices.SortStableFunc(free, func(a, b *canaryGroup) int { return cmp.Compare(a.Freed.GetFleetMs(), b.Freed.GetFleetMs()) })
+	slices.SortStableFunc(free, longestFreeFirst)
 	return free
+}
+
+// longestFreeFirst puts last a group that has only just been freed. Its hosts may still be returning to the stable release, and then
+// have permits that must run out.
+func longestFreeFirst(a, b *canaryGroup) int {
+	return cmp.Compare(a.Freed.GetFleetMs(), b.Freed.GetFleetMs())
 }
 
 // newLayout returns the groups that the canaries should form, or nil if they do already. The hosts are dealt to the groups

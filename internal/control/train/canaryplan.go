@@ -225,7 +225,7 @@ func (k *Canaries) probeIncident(svc *state.Service, incident *api.Incident) []p
 	if len(groups) == 0 {
 		return nil
 	}
-	g := slices.MinFunc(groups, func(a, b *canaryGroup) int { return cmp.Compare(a.Freed.GetFleetMs(), b.Freed.GetFleetMs()) })
+	g := slices.MinFunc(groups, longestFreeFirst)
 	pause := fleet.ProbePause(k.Now() - fleet.Millis(incident.Began.FleetMs))
 	stableTried, commitTried := k.lastProbe(svc, incident, ""), time.Duration(0)
 	var next *judge.Entry

@@ -67,20 +67,8 @@ func (k *Canaries) trialOf(svc *state.Service, job judge.Job, available []*canar
 
 	// A group whose run is about to pass is available, though not yet free. Unless the round claims it, it goes straight on to another run.
 	offered := func(g *canaryGroup) bool { return slices.Contains(available, g) }
-	// Hosts that are still starting the stable release would begin their side late, and a short outage could then fail only the other.
-	// No train waits for a hearing, so its rounds can wait for that.
-	var settlesIn time.Duration
-	if job.Round.InHearing {
-		settlesIn = svc.UsualStartTime()
-	}
-	settlesAt := func(g *canaryGroup) time.Duration { return fleet.Millis(g.Freed.GetFleetMs()) + settlesIn }
-	free := func(g *canaryGroup) bool { return g.free && offered(g) && (settlesIn == 0 || k.Now() >= settlesAt(g)) }
+	free := func(g *canaryGroup) bool { return g.free && offered(g) }
 	candidates := slices.DeleteFunc(slices.Clone(k.groups), func(g *canaryGroup) bool { return g.Borrowed || !g.hosts.Intersects(eligible) })
-	if settlesIn > 0 { // The same group must be chosen again while it settles.
-		slices.SortStableFunc(candidates, func(a, b *canaryGroup) int {
-			return cmp.Or(trueFirst(a.free, b.free), cmp.Compare(settlesAt(a), settlesAt(b)))
-		})
-	}
 	// After one loss the control must run where the suspect has failed, or two sick hosts could have it named.
 	retried := roaring.New()
 	if job.Trial.LostInARow == 1 && isOwn(job.Round) {
@@ -88,7 +76,8 @@ func (k *Canaries) trialOf(svc *state.Service, job judge.Job, available []*canar
 	}
 	slices.SortStableFunc(candidates, func(a, b *canaryGroup) int {
 		return cmp.Or(trueFirst(a.hosts.Intersects(retried), b.hosts.Intersects(retried)),
-			trueFirst(a.hosts.Intersects(near), b.hosts.Intersects(near)), trueFirst(free(a), free(b)), trueFirst(offered(a), offered(b)))
+			trueFirst(a.hosts.Intersects(near), b.hosts.Intersects(near)), trueFirst(free(a), free(b)), trueFirst(offered(a), offered(b)),
+			longestFreeFirst(a, b))
 	})
 	hosts := roaring.New()
 	for _, g := range candidates {
@@ -119,11 +108,6 @@ func (k *Canaries) trialOf(svc *state.Service, job judge.Job, available []*canar
 		}
 	}
 	if slices.ContainsFunc(groups, func(g *canaryGroup) bool { return !free(g) }) {
-		for _, g := range groups {
-			if settlesIn > 0 && k.Now() < settlesAt(g) {
-				k.WakeAt(svc.Name(), settlesAt(g))
-			}
-		}
 		return groups, nil
 	}
 	sides = sides[:len(shares)]
