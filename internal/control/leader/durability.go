@@ -90,10 +90,12 @@ func withdrawnWithLastEnding(svc *state.Service) bool {
 	})
 }
 
-// mayPublish reports whether a service's goal can be sent to the hosts. One that brings them a rollback does not wait for
-// a log that is stuck, whatever else it has. If it is lost, the hosts merely switch again.
-func (d *durability) mayPublish(svc *state.Service) bool {
-	return d.willLast(svc) || d.stuckOnRollback(svc) && d.sinceLastEntry() < fleet.PermitLife
+// mayPublish reports whether a service's goal, which the log has had since an index, can be sent to the hosts. It does not wait for
+// later entries, since on a busy branch there always are some. One that brings the hosts a rollback does not wait for a log that is
+// stuck, whatever else it has. If it is lost, the hosts merely switch again.
+func (d *durability) mayPublish(svc *state.Service, since uint64) bool {
+	isDurable := d.begun && since <= d.durableIndex && !d.intent.delaysShowing(svc)
+	return isDurable || d.willLast(svc) || d.stuckOnRollback(svc) && d.sinceLastEntry() < fleet.PermitLife
 }
 
 // stuckOnRollback reports whether the log is stuck, and this leader has yet to publish a rollback, or hosts have yet to follow one.

@@ -33,15 +33,12 @@ type permits struct {
 	withdrawing []string
 }
 
-// publish notes that a goal is being sent to the hosts.
-func (p *permits) publish(goal *api.Goal) {
+// publish notes that a goal is being sent to the hosts. The log has had it since an index.
+func (p *permits) publish(goal *api.Goal, since uint64) {
 	if p.publishedIndex <= p.durability.durableIndex {
 		p.durableEpoch = p.published.GetEpoch()
 	}
-	if svc, err := p.State.Service(goal.Service); err == nil {
-		p.publishedIndex = svc.ChangedIndex
-	}
-	p.published, p.publishedAt = goal, p.Now()
+	p.published, p.publishedIndex, p.publishedAt = goal, since, p.Now()
 	p.grantable = fleet.Partition(goal).Scopes()
 	for scope := range p.expiries {
 		if !slices.Contains(p.grantable, scope) {
@@ -50,12 +47,18 @@ func (p *permits) publish(goal *api.Goal) {
 	}
 }
 
-// suspend stops granting permits in these scopes, and returns when the last of their permits will have expired. An
-// earlier leader may have granted any permit that the goal and the log allow, up to the moment when this term began.
-func (p *permits) suspend(goal *api.Goal, scopes []fleet.Scope) (expired time.Duration) {
+// expiry returns when the last of the permits in these scopes will have expired. An earlier leader may have granted any permit that
+// the goal and the log allow, up to the moment when this term began.
+func (p *permits) expiry(goal *api.Goal, scopes []fleet.Scope) (expired time.Duration) {
 	for _, scope := range scopes {
 		expired = max(expired, p.Began+p.inheritedDrain(goal, scope), p.expiries[scope])
 	}
+	return expired
+}
+
+// suspend stops granting permits in these scopes, and returns their expiry.
+func (p *permits) suspend(goal *api.Goal, scopes []fleet.Scope) (expired time.Duration) {
+	expired = p.expiry(goal, scopes)
 	if p.Now()+fleet.ExtendedPermitDrain < expired {
 		p.shortened = append(p.shortened, scopes...)
 	} else {

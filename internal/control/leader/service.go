@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/rollout"
 	"github.com/fleetwave/fleetwave/internal/control/state"
@@ -28,6 +30,12 @@ type service struct {
 	permits  permits
 	rollouts *rollout.Tracker
 	train    *train.Train
+
+	// goal is the one that the record had at the last step, and has had since the index goalSince or earlier.
+	goal      *api.Goal
+	goalSince uint64
+	// revokedBy has what each of the canaries' waiting commands revoked in its last dry run.
+	revokedBy map[string][]fleet.Scope
 
 	// orders are the operators' commands that have yet to be proposed, oldest first.
 	orders []*Proposal
@@ -84,8 +92,11 @@ func (s *service) enqueue(order *Proposal) error {
 // step publishes the service's goal if that has become safe, and moves the service on by at most one command.
 func (s *service) step(out *Effects, svc *state.Service) {
 	s.rollouts.ObserveReplicas(svc)
-	if !s.goalPublished(svc) && s.durability.mayPublish(svc) {
-		s.permits.publish(svc.Goal)
+	if s.goal != svc.Goal {
+		s.goal, s.goalSince = svc.Goal, svc.ChangedIndex
+	}
+	if !s.goalPublished(svc) && s.durability.mayPublish(svc, s.goalSince) {
+		s.permits.publish(svc.Goal, s.goalSince)
 		out.Goals = append(out.Goals, svc.Goal)
 	}
 	if !s.slot.inFlight && (s.Now() >= s.restsUntil || s.decidedOn != svc.ChangedIndex) {
@@ -132,9 +143,11 @@ func (s *service) proposeNext(out *Effects, svc *state.Service) {
 	s.settleEndings(out, svc)
 	proposals, mayPropose := s.chooseProposals(out, svc, own.Command, beside)
 	s.holdsProposals = len(proposals) > 0
+	earlier := s.revokedBy
+	s.revokedBy = nil
 	for _, p := range proposals {
 		p.Command.Service, p.Command.At = svc.Name(), s.Stamp
-		revoked, withdrawn := s.State.TakesAway(p.Command)
+		revoked, withdrawn := s.takesAway(svc, p.Command, earlier, mayPropose && !s.slot.inFlight)
 		s.permits.withdrawing = append(s.permits.withdrawing, withdrawn...)
 		expired := s.permits.suspend(svc.Goal, revoked)
 		if s.Now() < expired {
@@ -159,6 +172,24 @@ func (s *service) proposeNext(out *Effects, svc *state.Service) {
 		state.MarkDrained(p.Command, revoked)
 		s.slot.propose(out, s.Stamp, p)
 	}
+}
+
+// takesAway returns the scopes that a command revokes, and the good releases that it withdraws. A dry run takes time for each waiting commit,
+// and every group of canaries may have a command waiting. So for those an earlier answer stands, until the command is about to be proposed.
+func (s *service) takesAway(svc *state.Service, cmd *api.Command, earlier map[string][]fleet.Scope, isNext bool) ([]fleet.Scope, []string) {
+	if cmd.GetStartCanaryRound() == nil && cmd.GetEndCanaryRound() == nil && cmd.GetOpenCanaryRound() == "" {
+		return s.State.TakesAway(cmd)
+	}
+	key, _ := proto.Marshal(&api.Command{Kind: cmd.Kind})
+	revoked, known := earlier[string(key)]
+	if !known || isNext && s.Now() >= s.permits.expiry(svc.Goal, revoked) {
+		revoked = s.State.Revokes(cmd)
+	}
+	if s.revokedBy == nil {
+		s.revokedBy = map[string][]fleet.Scope{}
+	}
+	s.revokedBy[string(key)] = revoked
+	return revoked, nil
 }
 
 // settleEndings confirms a provisional ending under an intent. If the deadline has come and none can be had, the ending gives way.
