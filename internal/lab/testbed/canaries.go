@@ -19,23 +19,41 @@ const (
 	// watchedCommits is how far back from the newest commit the lab looks for changes, and watchedRuns how far back
 	// from the last canary run to end.
 	watchedCommits, watchedRuns = 100, 50
+	pollsPerLookBack            = 8
 )
 
 // watchCommits records every change to the recent commits. Recording the calls themselves would fill the history with copies.
+// On a busy branch a commit may be held when it is no longer recent, so now and then the lab looks back to the oldest that has not shipped.
 func (s *Service) watchCommits() {
 	c := client.New(s.bed.Admin)
 	defer c.Close()
 	last, newest := map[string]*api.Commit{}, uint64(0)
-	for wait.Sleep(s.bed.life, verdictPoll) {
+	read := func(after, limit uint64) (listed int) {
 		ctx, cancel := context.WithTimeout(s.bed.life, describeTimeout)
-		invoked, after := clock.Boot(), max(newest, watchedCommits)-watchedCommits
-		page, _ := c.ListCommits(ctx, &api.ListCommitsRequest{Service: s.Name, AfterSeq: after, Limit: 2 * watchedCommits})
-		cancel()
+		defer cancel()
+		invoked := clock.Boot()
+		page, _ := c.ListCommits(ctx, &api.ListCommitsRequest{Service: s.Name, AfterSeq: after, Limit: uint32(limit)})
 		for _, commit := range page.GetCommits() {
 			if !proto.Equal(commit, last[commit.Id]) {
 				s.bed.Recorder.Record(history.Event{Commit: &history.Commit{Invoked: invoked, Service: s.Name, Shown: toJSON(commit)}})
 			}
 			last[commit.Id], newest = commit, max(newest, commit.Seq)
+		}
+		return len(page.GetCommits())
+	}
+	for poll := 1; wait.Sleep(s.bed.life, verdictPoll); poll++ {
+		recent := max(newest, watchedCommits) - watchedCommits
+		if read(recent, 2*watchedCommits); poll%pollsPerLookBack > 0 {
+			continue
+		}
+		after := recent
+		for _, commit := range last {
+			if commit.ShippedIn == "" && commit.RevertedBy == "" && !commit.Dropped && !commit.Ignored {
+				after = min(after, commit.Seq-1)
+			}
+		}
+		for after < recent && read(after, min(recent-after, 2*watchedCommits)) > 0 {
+			after += 2 * watchedCommits
 		}
 	}
 }
