@@ -163,3 +163,20 @@ func TestAQuietBranchIsTriedToItsTipAfterAHearing(t *testing.T) {
 	f.merge("a b c d fix")
 	f.wantLive("broken a b c d fix", 15*slowBuild)
 }
+
+// Every other commit is bad, so the builds that find them leave nothing of the budget.
+func TestRoundsThatNoTrainWaitsForGoOneAtATimeOnceTheBudgetIsSpent(t *testing.T) {
+	f := newFarm(t, 12)
+	f.revertAfter(3 * slowBuild)
+	f.merge("a bad1 b bad2 c bad3 d bad4")
+	f.runUntil("a hearing", func() bool { return len(f.openInHearing("bad1")) > 2 })
+	begun, first := len(f.begun), f.until(3*slowBuild)
+	f.watch = func() {
+		isNewRound := func(j *farmJob) bool { return j.Control != "" && slices.Contains(f.begun[begun:], j.ClaimCommitResponse) }
+		if i := slices.IndexFunc(f.running, isNewRound); first() && i >= 0 && slices.ContainsFunc(f.running[i+1:], isNewRound) {
+			t.Fatalf("two rounds are being built, after %d jobs for 8 commits", len(f.begun))
+		}
+	}
+	f.runUntil("the revert of all four", func() bool { return len(f.reverted) == 4 })
+	f.wantLive("a b c d", 3*slowBuild)
+}

@@ -1,0 +1,70 @@
+package buildqueue
+
+import (
+	"math"
+	"time"
+
+	"github.com/fleetwave/fleetwave/internal/control/judge"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+)
+
+// The rounds that no train waits for would take every idle builder on a rough day, mostly for commits that their authors are about to
+// fix. So slow builds have a budget, which all services share. Once it is spent, such rounds go one at a time. Nothing else is held
+// back by it. See journal/hearings.md.
+
+const (
+	// buildsPerCommit is what each commit adds to the budget.
+	buildsPerCommit = 1.5
+	// budgetMemory is the time, in builds, in which about two thirds of a debt or a surplus are forgotten.
+	budgetMemory = 12
+	// The debt may be one build for every overdraftOneIn that the builders run at once. That pays for a hearing on a quiet branch.
+	overdraftOneIn = 2
+)
+
+type budget struct {
+	// balance is in builds, as of the fleet time at. It fades with the time constant memory.
+	balance    float64
+	at, memory time.Duration
+	// paidUpTo has, by service, the seq of the newest commit that has been added.
+	paidUpTo map[string]uint64
+}
+
+func (b *budget) left(now time.Duration) float64 {
+	return b.balance * math.Exp(-float64(now-b.at)/float64(max(b.memory, time.Second)))
+}
+
+// charge takes a job that is being begun, and the commits that have come since the service's last.
+func (b *budget) charge(now time.Duration, svc *state.Service, j judge.Job) {
+	head := svc.Line().Head()
+	if head == nil {
+		return
+	}
+	paid, known := b.paidUpTo[svc.Name()]
+	if !known {
+		paid = head.Seq - 1
+	}
+	if b.paidUpTo[svc.Name()] = max(paid, head.Seq); !svc.Described().Slow {
+		return
+	}
+	builds := 1.0
+	if takesTwo(svc, j) {
+		builds = 2
+	}
+	b.balance = b.left(now) + buildsPerCommit*float64(max(paid, head.Seq)-paid) - builds
+	b.at, b.memory = now, budgetMemory*svc.LeastBuildTime()
+}
+
+// isOverBudget reports whether a job must wait for the budget, because no train waits for it and another such round is being built.
+func (q *Queue) isOverBudget(now time.Duration, j job) bool {
+	if !takesTwo(j.svc, j.Job) || j.Urgency == judge.Blocking {
+		return false
+	} else if _, builds := q.Builders(); q.budget.left(now) > -float64(builds)/overdraftOneIn {
+		return false
+	}
+	for _, claim := range q.claims {
+		if claim.isLaterRound(now) {
+			return true
+		}
+	}
+	return false
+}
