@@ -49,7 +49,8 @@ What differs from single rounds, to be honest about it:
 - *That a round which is begun counts.* One that lacked a freed commit did not, so the judge asked for it again at once, without end. A simulation grew to 5 GB. The judge now applies the same test before it asks.
 - *That a branch which was busy during the wait has outrun the hearing.* A hearing that came 50 minutes late, on a branch that had long been quiet, would have passed over a fix that was waiting.
 - *That both sides of a round start together.* A round that followed another at once found one host still starting the stable release, so its side began 23 s late. The lab's checker rightly refused the revert that rested on it.
-  A hearing's runs now wait for hosts that have been free for the time of a start. Single rounds do not.
+  A canary returns to the stable release before it starts another, unless its last run has passed. At first only a hearing's runs waited, for the usual time of a start.
+  Now every round opens only when its hosts report that they are back, or cannot be, or the stable release's start timeout has passed. A round takes the group that has been free for longest, so it seldom waits.
 
 ## What is left
 

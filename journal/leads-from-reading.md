@@ -28,7 +28,5 @@ Each was made by a model that had not written the feature, unless it says otherw
 | Data | By its author's reading, a hurried rollback may not keep a shard's last replica if the data's hosts differ from its reader's. |
 | Data | If its `hosts` are narrowed below its reader's, nothing warns, and the reader cannot start again after a crash. Two data services with the same files confirm each other. `rollback --to` can name a release whose data has been deleted. |
 | `explore --with restarts,shards --seed 445`, `--with restarts,pins,tryouts --seed 35`, and seed 1062 with data | Each reported a violation while the features were being written, and no longer does. A change of the code changes what a seed plays, so that proves no fix. |
-| `explore --with slow-builds,reverts,canaries --seed 260040` | The train stalls, as it did at 1047383d. |
-| Rounds | The two sides of a single round can start 23 s apart on canaries that have just been freed. The lab's checker refused one revert of a bad commit for that. |
 | `after` | A later service ships ahead of a pinned host of an earlier one, and `where` does not say so. With 500 later services, a rollback's preview holds the leader's lock for 2.2 s. |
 | `run.once` | `explore` found two faults with force pushes only beyond its first hundred seeds. Both are mended, and more may remain. |

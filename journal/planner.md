@@ -109,6 +109,14 @@ Tried and not taken:
 
 `explore --with slow-builds` found a suspect that passed a round with its fix, failed again in its own tree, and so cancelled the long run of the fix's tree, for ever. It now stays in a tree that has just passed its round.
 
+## A stall behind a bad first commit
+
+`explore --seed 260040 --with slow-builds,reverts,canaries` never shipped. A service's first commit was bad and on trial, and an outage failed the control of its round, which began an incident.
+Nothing is a suspect during an incident, so the commit went back into every tree. There was no stable release to try, so nothing could pass, and only a pass ends an incident.
+
+A first commit now stays a suspect through an incident, once a round has compared it with a later tree. The first attempt only let its earlier failure count. The seed then passed and a directed test did not:
+the outage makes every canary doubted, and a failure on doubted hosts is no evidence. So the rule now rests on the round. Six directed cases stalled before it, and pass with it.
+
 ## What is left
 
 - `rough-services` keeps every builder busy all the time, and takes about two builds for each commit. Rounds for reverts are a quarter of those, and revert a third of the culprits.
@@ -118,6 +126,5 @@ Tried and not taken:
 - A held commit that has been fixed may wait long for the round that frees it, since its rounds with other held commits go first.
 - Three outages within 15 minutes still cost about 2,100 s.
 - With very few builders and many faults, as in [knownbugs/M3](../test/knownbugs/M3), the rounds alone fill the builders.
-- An incident that begins before a service's first success may not end, since there is no stable release to try: `explore --seed 260040 --with slow-builds,reverts,canaries`. The rules from before this pass fail on that seed too.
 - A plan costs no more beyond 400 waiting commits. But the judge still walks every waiting commit for each command, and so does the log's encoder. On busy cores one more commit cost the leader
   0.7 ms with 100 waiting, 3.5 ms with 1,000 and 13.5 ms with 5,000.

@@ -1,4 +1,4 @@
-# days/rough.yaml for real processes, with a tenth of its times. It takes over 13 minutes on 32 cores, and has yet to be played to its end.
+# days/rough.yaml for real processes, with a tenth of its times. It needs 32 idle cores and about 20 minutes: see journal/the-rough-hour-for-real.md.
 # Fleetwave's own timeouts do not shrink, so compare a run with the simulator's of this same file. ignore_silent_s is at its least.
 name: rough-hour-tenth
 seed: 1

@@ -1,0 +1,36 @@
+# The rough hour on real processes
+
+## The problem
+
+Every figure for a rough day was [simulated](rough-days.md). `scenarios/rough-hour-tenth.yaml` is `days/rough.yaml` with a tenth of its times: 248 hosts, 40 builders and 600 commits in six minutes.
+It was played with the seed 1 and the code of d7075893, on 32 cores. One simulation ran on one core beside it, and nothing else until long after the last sound commit had shipped.
+
+| Seconds from merge to healthy | Real | Simulated, by the same program |
+|---|--:|--:|
+| Median | 273 | 109 |
+| Slowest 1% | **361** | 151 |
+| Builds for each commit | 2.17 | 1.65 |
+
+The simulator was to come within 15%, and was 58% low. The run was not ok. No counted host ran a bad build and no sound commit was held, but the checker reported two things:
+
+- **242 commits were later than P9 allows.** Trains stood still for 145 s and for 113 s.
+- **96 times, a rollout left out a commit "which had lost no round".** That was the lab's blind spot. It watched only the newest 100 commits, and here a commit is older than that within a minute.
+  The recorded canary runs show that each of the twelve culprits that failed on hosts had lost a round before the first rollout without it. The six that did not build had lost rounds by the end, and the history does not time all of those.
+  The lab now looks back to the oldest commit that has not shipped.
+
+## Where the time went
+
+The first guess was an overloaded computer. But most builds took 31 to 33 s where 30 are slept, and the canary whose log was read fetched its builds in milliseconds. It then sat idle, or went on serving a run that had long been decided.
+Runs of 8 s lasted 28 to 40 s. For 20 s on end the leader committed nothing for the canaries, while builders' entries went on arriving. A page of commits took it 400 to 700 ms, from 90.
+
+Two causes were found by reading the leader beside those logs. The real leader was not profiled.
+
+1. **A goal waited for the service's latest entry to be durable,** and the leader's next command waits for the goal. Builders wrote five to ten entries a second, so the latest one seldom was.
+   The wait for such a gap grows exponentially with the time that an entry takes. A goal now waits only for the entry that made it. In a test in which the end of the log is never durable, canaries made no run at all before, and now pass.
+2. **Each step made a dry run of every waiting command,** to learn which permits it revokes. That copies and judges all waiting commits, and each of 24 groups of canaries may have a command waiting.
+   In a profile of the simulation's first 190 s, dry runs were 30 of the leader's 39 s. A waiting command for the canaries now keeps its last answer, and gets a fresh one just before it is proposed.
+   With a cache of that kind they took 7 s in over 240 simulated seconds. What is left is the judge, with 14 s, and the encoding of the record, with 7 s.
+
+The two feed each other. Slow steps delay durability, commands pile up behind the goal, and each of those makes the steps slower.
+
+**The simulator charges nothing for the leader's own time,** so it could not show that. At a tenth of the times the leader gets ten times as many events in a second as on the real day, and its processor is no faster.
