@@ -172,7 +172,9 @@ func TestRoundsThatNoTrainWaitsForGoOneAtATimeOnceTheBudgetIsSpent(t *testing.T)
 	f.runUntil("a hearing", func() bool { return len(f.openInHearing("bad1")) > 2 })
 	begun, first := len(f.begun), f.until(3*slowBuild)
 	f.watch = func() {
-		isNewRound := func(j *farmJob) bool { return j.Control != "" && slices.Contains(f.begun[begun:], j.ClaimCommitResponse) }
+		isNewRound := func(j *farmJob) bool {
+			return j.Control != "" && slices.Contains(f.begun[begun:], j.ClaimCommitResponse)
+		}
 		if i := slices.IndexFunc(f.running, isNewRound); first() && i >= 0 && slices.ContainsFunc(f.running[i+1:], isNewRound) {
 			t.Fatalf("two rounds are being built, after %d jobs for 8 commits", len(f.begun))
 		}
