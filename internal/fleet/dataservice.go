@@ -90,10 +90,16 @@ func DescribeReads(run *api.Run) (reads []string) {
 // DataBuilds returns every build of data that a program may be using.
 func DataBuilds(p *api.Program) (builds []string) {
 	for _, v := range p.GetData() {
-		builds = append(append(builds, v.GetRelease().GetBuild()), v.FormerBuilds...)
-		if v.Next != nil {
-			builds = append(builds, v.Next.GetRelease().GetBuild())
-		}
+		builds = append(builds, BuildsInUse(v)...)
+	}
+	return builds
+}
+
+// BuildsInUse returns those of one entry of run.reads.
+func BuildsInUse(v *api.DataVersion) []string {
+	builds := append([]string{v.GetRelease().GetBuild()}, v.FormerBuilds...)
+	if v.Next != nil {
+		builds = append(builds, v.Next.GetRelease().GetBuild())
 	}
 	return builds
 }

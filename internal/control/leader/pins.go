@@ -2,6 +2,7 @@ package leader
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -43,4 +44,23 @@ func (s statusReader) explainPins(svc *state.Service, c *api.Commit) string {
 		sentences = append(sentences, fmt.Sprintf("Hosts in a tryout get it once that has ended: %s.", fleet.FirstNames(tried)))
 	}
 	return strings.Join(sentences, " ")
+}
+
+// explainEarlierPins has a line for each earlier service with pinned hosts that a commit has overtaken. They lack it, or one before it.
+func (s statusReader) explainEarlierPins(svc *state.Service, c *api.Commit) (lines string) {
+	contents := svc.ContentsOf(&api.Release{Commit: c.Id})
+	isNeeded := func(other *api.Commit) bool { return contents.Has(svc.CommitByID(other.Id)) }
+	for _, earlier := range s.State.EarlierThan(svc) {
+		behind := roaring.New()
+		for _, pin := range earlier.Pins {
+			if pin.Release != nil && slices.ContainsFunc(earlier.LostBetween(earlier.LiveRelease(), pin.Release), isNeeded) {
+				behind.Or(earlier.HostsOfPin(pin))
+			}
+		}
+		if !behind.IsEmpty() {
+			lines += fmt.Sprintf("\n%s comes after %s, but has not waited for the hosts of that which are pinned or in a tryout. These have older code: %s.",
+				svc.Name(), earlier.Name(), fleet.FirstNames(s.State.HostNames(behind)))
+		}
+	}
+	return lines
 }

@@ -126,7 +126,7 @@ func (s statusReader) Where(now *api.Stamp, svc *state.Service, c *api.Commit) *
 		}
 	}
 	if where.Stage == fleet.CommitLive || where.Stage == fleet.CommitRollingOut {
-		where.Explanation += fleet.Suffix("\n", s.explainPins(svc, c))
+		where.Explanation += fleet.Suffix("\n", s.explainPins(svc, c)) + s.explainEarlierPins(svc, c)
 	}
 	if hasIt(svc.Stable()) {
 		keeping.Or(canaries)

@@ -5,6 +5,8 @@
 package members
 
 import (
+	"cmp"
+
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -20,11 +22,13 @@ type Registry struct {
 	revoked *revocations
 
 	services Services
+	// original is set in place of services in a dry run, and has those of the real state. It may only be asked.
+	original Services
 }
 
 // Services is what the rules for nodes ask of the fleet's services, and tell them.
 type Services interface {
-	// CheckLabels refuses new labels with which a host would get a release without its gate, or lose files.
+	// CheckLabels refuses new labels with which a host would get a release without its gate, or lose files or data that a program needs.
 	CheckLabels(host *api.Node) error
 	// GivesMoreSecrets reports whether any service gives a host a secret that it would not give to another.
 	GivesMoreSecrets(host, than *api.Node) bool
@@ -38,6 +42,8 @@ type Services interface {
 	CheckNoLossOn(hosts *roaring.Bitmap) error
 	// ReadersBounds returns the bounds that a data service takes over from the programs that it restarts.
 	ReadersBounds(service string) []fleet.LabelBound
+	// CheckDataToReturnTo says which data a service's earlier settings would lack. Its error completes "that release".
+	CheckDataToReturnTo(service string, earlier, present *api.Run) error
 
 	// Uncount takes hosts out of the count of every running rollout, and Recount puts them back wherever they have a place.
 	Uncount(hosts *roaring.Bitmap)
@@ -61,7 +67,7 @@ func NewRegistry(data *api.Snapshot, services Services) *Registry {
 
 // ForDryRun returns a registry with the same nodes on other data. No command about nodes may be applied to it.
 func (reg *Registry) ForDryRun(data *api.Snapshot) *Registry {
-	return &Registry{Ledger: orders.NewLedger(data), directory: reg.directory, revoked: reg.revoked}
+	return &Registry{Ledger: orders.NewLedger(data), directory: reg.directory, revoked: reg.revoked, original: cmp.Or(reg.services, reg.original)}
 }
 
 // IsDryRun reports whether ForDryRun made the registry, so that other services may be missing from its state.
@@ -76,4 +82,9 @@ func (reg *Registry) ReadersBounds(service string) []fleet.LabelBound {
 		return nil
 	}
 	return reg.services.ReadersBounds(service)
+}
+
+// CheckDataToReturnTo is that of Services.
+func (reg *Registry) CheckDataToReturnTo(service string, earlier, present *api.Run) error {
+	return cmp.Or(reg.services, reg.original).CheckDataToReturnTo(service, earlier, present)
 }

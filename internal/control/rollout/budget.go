@@ -42,7 +42,7 @@ func (r *replicas) budget(total *api.Amount, bounds []fleet.LabelBound, whole, u
 	b := &turnBudget{replicas: r, whole: whole, unavailable: roaring.Or(unavailable, roaring.And(r.switching.hosts, r.Reports.Present()))}
 	b.places, b.taken = fleet.MaySwitch(total, fleet.Count(whole))-fleet.Count(b.unavailable), roaring.New()
 	c := &b.counted
-	c.whole.hosts, c.unavailable.hosts, c.members.hosts = b.whole, b.unavailable, r.members
+	c.whole.hosts, c.unavailable.hosts, c.members.hosts = b.whole, b.unavailable, r.counting
 	c.steady.hosts, c.switching.hosts, c.unstarted.hosts = r.reliable, r.switching.hosts, r.unstarted
 	for _, bound := range bounds {
 		b.labels = append(b.labels, &labelBudget{LabelBound: bound, index: r.shardsBy(bound.Label)})

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -18,8 +19,20 @@ type restartsInTurn struct {
 	index uint64
 	at    time.Duration
 	hosts *roaring.Bitmap
-	// promised has, by service, the turns that fitted when it last asked. Their command may have yet to reach the state.
-	promised map[string]promisedTurns
+	// quietUntil is the latest replicas.quietUntil of that data.
+	quietUntil time.Duration
+	// promised has the turns that fitted when each track last asked. Their command may have yet to reach the state.
+	promised map[trackName]promisedTurns
+}
+
+// A trackName has no tryout for a service's own track.
+type trackName struct{ service, tryout string }
+
+func nameOfTrack(svc *state.Service) trackName {
+	if svc.Main() == svc.Track {
+		return trackName{service: svc.Name()}
+	}
+	return trackName{svc.Name(), svc.Latest().Id}
 }
 
 type promisedTurns struct {
@@ -27,46 +40,91 @@ type promisedTurns struct {
 	until time.Duration
 }
 
-// withinProgramsBounds returns those of the hosts chosen for turns that fit. For any other service it returns them all.
-func (t *Term) withinProgramsBounds(svc *state.Service, chosen *roaring.Bitmap) *roaring.Bitmap {
-	var programs []*state.Service
+// programsSharingTurns returns the programs that a track's turns take down, if other services' turns do so too.
+func (t *Term) programsSharingTurns(svc *state.Service) []*state.Service {
 	switch {
-	case chosen.IsEmpty():
 	case fleet.IsDataService(svc.Spec.Run):
-		programs = t.State.BoundedReaders(svc)
+		return t.State.BoundedReaders(svc)
 	case len(svc.Stable().GetRun().GetReads()) > 0 && fleet.BoundsSwitching(svc.TurnPolicy()):
 		// A tryout has only a few of the program's hosts, and data may be restarting any of the others.
 		if whole, err := t.State.Service(svc.Name()); err == nil {
-			programs = []*state.Service{whole}
+			return []*state.Service{whole}
 		}
 	}
-	fitting := chosen
-	for _, program := range programs {
+	return nil
+}
+
+// programsHaveRoomFor returns the candidates of which each would fit by itself. A track must choose among these, or it might choose a host
+// that cannot go until another has, while that one holds a turn which it cannot use without this track's.
+func (t *Term) programsHaveRoomFor(svc *state.Service, candidates *roaring.Bitmap) *roaring.Bitmap {
+	fitsAlone := func(b *turnBudget, host uint32) bool { return b.hasPlaceFor(host) && b.canSpare(host) }
+	fitting := t.fitPrograms(svc, roaring.New(), candidates, (*replicas).idleBudget, fitsAlone)
+	t.lookAgainIfFewer(svc, fitting, candidates)
+	return fitting
+}
+
+func (t *Term) lookAgainIfFewer(svc *state.Service, fitting, wanted *roaring.Bitmap) {
+	if fleet.Count(fitting) < fleet.Count(wanted) {
+		t.WakeAt(svc.Name(), t.Now()+turnGap) // No event of this service will say when another's turn has ended.
+	}
+}
+
+// withinProgramsBounds returns those of the hosts chosen for turns that fit, and sets their turns aside. For any other service it returns them all.
+func (t *Term) withinProgramsBounds(svc *state.Service, chosen *roaring.Bitmap) *roaring.Bitmap {
+	fitting := t.fitPrograms(svc, roaring.New(), chosen, (*replicas).idleBudget, (*turnBudget).take)
+	t.promiseTurns(svc, chosen, fitting)
+	t.lookAgainIfFewer(svc, fitting, chosen)
+	return fitting
+}
+
+// fitPrograms returns the candidates that each program's budget admits, beside the hosts that a track has chosen already.
+func (t *Term) fitPrograms(svc *state.Service, chosen, candidates *roaring.Bitmap,
+	budgetOf func(*replicas, *state.Service) *turnBudget, admits func(*turnBudget, uint32) bool,
+) *roaring.Bitmap {
+	if candidates.IsEmpty() {
+		return candidates
+	}
+	for _, program := range t.programsSharingTurns(svc) {
 		r := t.Tracker(program.Name()).replicas
 		r.look(program)
 		restarting := roaring.FastOr(t.restartsInTurn(program), t.promisedToOthers(program, svc), r.inTurn(program))
 		restarting.And(roaring.AndNot(r.members, r.switching.hosts))
+		if t.Now() < max(r.quietUntil, t.Tracker(program.Name()).restarts.quietUntil) {
+			// A host whose turn has just been taken back looks steady, and may have used it.
+			candidates = roaring.AndNot(candidates, roaring.And(r.members, r.healthy))
+		}
 		if program == svc && roaring.AndNot(restarting, r.inTurn(program)).IsEmpty() {
 			continue // No data is in the way of what it has chosen.
 		}
-		budget := r.idleBudget(program)
+		restarting.Or(roaring.And(chosen, roaring.AndNot(r.members, r.switching.hosts)))
+		budget := budgetOf(r, program)
 		budget.countAsSwitching(roaring.Or(restarting, roaring.AndNot(r.rejoining.hosts, r.switching.hosts)))
-		fitting = filter(fitting, func(host uint32) bool {
-			isDownAnyway := !r.healthy.Contains(host) || restarting.Contains(host) || r.switching.hosts.Contains(host)
-			return !r.members.Contains(host) || isDownAnyway || budget.take(host)
+		candidates = filter(candidates, func(host uint32) bool {
+			switch {
+			case !r.members.Contains(host) || !r.healthy.Contains(host):
+				return true
+			case restarting.Contains(host) || r.switching.hosts.Contains(host):
+				// It has its place. But that may be from a hurried rollback, or for a change that stops nothing.
+				return budget.keepsEnoughBeside(host)
+			}
+			return admits(budget, host)
 		})
 	}
-	for _, program := range programs {
+	return candidates
+}
+
+// promiseTurns records which of the hosts that a track has asked about are to get their turns.
+func (t *Term) promiseTurns(svc *state.Service, asked, granted *roaring.Bitmap) {
+	if asked.IsEmpty() {
+		return
+	}
+	for _, program := range t.programsSharingTurns(svc) {
 		known := &t.Tracker(program.Name()).restarts
 		if known.promised == nil {
-			known.promised = map[string]promisedTurns{}
+			known.promised = map[trackName]promisedTurns{}
 		}
-		known.promised[svc.Name()] = promisedTurns{fitting.Clone(), t.Now() + 2*fleet.PermitDrain}
+		known.promised[nameOfTrack(svc)] = promisedTurns{granted.Clone(), t.Now() + 2*fleet.PermitDrain}
 	}
-	if fleet.Count(fitting) < fleet.Count(chosen) {
-		t.WakeAt(svc.Name(), t.Now()+turnGap) // No event of this service will say when another's turn has ended.
-	}
-	return fitting
 }
 
 // restartsInTurn returns the hosts that have had a turn for some data that restarts a service's program, and have yet to finish it.
@@ -77,11 +135,16 @@ func (t *Term) restartsInTurn(program *state.Service) *roaring.Bitmap {
 	}
 	known.index, known.at, known.hosts = t.State.Index(), t.Now(), roaring.New()
 	for _, data := range t.State.Services() {
-		if data.Deleted || !fleet.IsDataService(data.Spec.GetRun()) || data.Turns == nil && data.DeferredHosts == nil || !program.RestartsFor(data) {
+		if data.Deleted || !fleet.IsDataService(data.Spec.GetRun()) {
 			continue
 		}
 		r := t.Tracker(data.Name()).replicas
+		mayBeFinishing := r.goal != nil && (r.goal != data.Goal || !r.switching.hosts.IsEmpty()) // The last turns outlast their record.
+		if data.Turns == nil && data.DeferredHosts == nil && !mayBeFinishing || !program.RestartsFor(data) {
+			continue
+		}
 		r.look(data)
+		known.quietUntil = max(known.quietUntil, r.quietUntil)
 		known.hosts.Or(roaring.AndNot(r.inTurn(data), data.Drained()))
 	}
 	return known.hosts
@@ -93,13 +156,18 @@ func (r *replicas) inTurn(svc *state.Service) *roaring.Bitmap {
 	return roaring.Or(r.switching.hosts, roaring.AndNot(admitted, roaring.Or(r.steady, r.ended)))
 }
 
-// promisedToOthers returns the hosts that other services are about to give turns, or have just given them.
+// promisedToOthers returns the hosts that other tracks are about to give turns, or have just given them.
 func (t *Term) promisedToOthers(program, svc *state.Service) *roaring.Bitmap {
 	hosts, promised := roaring.New(), t.Tracker(program.Name()).restarts.promised
 	for name, turns := range promised {
-		if other, err := t.State.Service(name); err != nil || t.Now() >= turns.until {
+		other, err := t.State.Service(name.service)
+		if err != nil || t.Now() >= turns.until {
 			delete(promised, name)
-		} else if turns.hosts.AndNot(fleet.Hosts(other.Turns.GetAdmitted())); other != svc {
+			continue
+		}
+		// A deferred host may have been admitted before, and have had that turn taken back.
+		turns.hosts.AndNot(roaring.AndNot(fleet.Hosts(other.Owner(name.tryout).Turns.GetAdmitted()), other.Deferred()))
+		if name != nameOfTrack(svc) {
 			hosts.Or(turns.hosts)
 		}
 	}
@@ -118,11 +186,16 @@ func (b *turnBudget) countAsSwitching(hosts *roaring.Bitmap) {
 			if s.switching++; !isCounted || s.keep > 0 {
 				s.places--
 			}
-			if b.reliable.Contains(host) {
+			if b.reliable.Contains(host) && s.keep > 0 {
 				s.steady--
 			}
 		}
 	}
+}
+
+// keepsEnoughBeside is canSpare for a host that is counted as switching already.
+func (b *turnBudget) keepsEnoughBeside(host uint32) bool {
+	return !slices.ContainsFunc(b.labels, func(label *labelBudget) bool { return b.shardOf(host, label).steady < b.shardOf(host, label).keep })
 }
 
 // stillReading returns the hosts that need a data service until its readers have had their turns to drain.

@@ -166,7 +166,7 @@ func (d *deferrals) giveTurns(svc *state.Service) turnChanges {
 	budget := d.idleBudget(svc)
 	c := turnChanges{drained: d.withinProgramsBounds(svc, d.chooseDrains(svc, roaring.AndNot(toDrain, d.stillReading(svc)), budget)), resumed: roaring.New()}
 	if c.drained.IsEmpty() && budget.taken.IsEmpty() {
-		c.resumed = d.withinProgramsBounds(svc, budget.choose(late))
+		c.resumed = d.withinProgramsBounds(svc, budget.choose(d.programsHaveRoomFor(svc, late)))
 	}
 	c.due = !late.IsEmpty() || !toDrain.IsEmpty()
 	c.needed = budget.needed(roaring.AndNot(roaring.Or(late, toDrain), roaring.Or(c.drained, c.resumed)))

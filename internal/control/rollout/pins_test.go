@@ -1,10 +1,15 @@
 package rollout_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 func pinRegion(region string) *api.Command {
@@ -45,5 +50,34 @@ func TestPinnedHostsShareTheBoundOnSwitching(t *testing.T) {
 	}
 	if status := r.leader.Status(r.Svc()); status.Overdue != nil || status.Pins != nil {
 		t.Errorf("the status has %v and %v", status.Overdue, status.Pins)
+	}
+}
+
+func TestWhereNamesThePinnedHostsOfAnEarlierServiceThatACommitHasOvertaken(t *testing.T) {
+	l := statetest.New(t, 4, &api.Policy{WavesPercent: []float64{100}})
+	web := proto.CloneOf(l.Svc().Spec)
+	web.Name, web.After, l.OtherService = "web", []string{service}, "web"
+	l.Must(&api.Command{By: "ann", Kind: &api.Command_ApplyService{ApplyService: web}})
+	ship := func(id string) {
+		for _, l.OtherService = range []string{service, "web"} {
+			l.Merge(id)
+			l.Built(id)
+			r := l.Must(&api.Command{Kind: &api.Command_Depart{Depart: &api.Pick{Seq: l.Svc().CommitByID(id).Seq}}}).Rollout
+			l.Must(&api.Command{Kind: &api.Command_OpenWave{OpenWave: &api.OpenWave{Rollout: r, AddHosts: fleet.EncodeHosts(l.Svc().Counted())}}})
+			l.Must(&api.Command{Kind: &api.Command_Succeed{Succeed: &api.Succeed{Rollout: r, ProvenHosts: fleet.EncodeHosts(l.Svc().Members())}}})
+		}
+	}
+	ship("before")
+	l.OtherService = service
+	l.Must(&api.Command{By: "ann", Kind: &api.Command_Pin{Pin: &api.PinRequest{Hosts: selector("h2")}}})
+	ship("after")
+
+	r := &rig{Log: l}
+	r.elect()
+	for id, named := range map[string]bool{"before": false, "after": true} {
+		said := r.leader.Where(r.Stamp(), r.Svc(), r.Svc().CommitByID(id)).Explanation
+		if strings.Contains(said, "web comes after "+service) != named || strings.Contains(said, "h2") != named {
+			t.Errorf("of the commit %s the pin, it says %q", id, said)
+		}
 	}
 }

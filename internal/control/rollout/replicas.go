@@ -36,6 +36,8 @@ type replicas struct {
 	witnesses witnesses
 	// reliable are the steady hosts that have not failed to prove it. Only they count towards what a shard must keep.
 	reliable *roaring.Bitmap
+	// counting are the members that are replicas. Data may also be on hosts where no program reads it.
+	counting *roaring.Bitmap
 
 	// looks counts the looks. The last was at this goal and this version of the service. The goal is nil while there are no turns.
 	looks    uint64
@@ -110,7 +112,11 @@ func (r *replicas) look(svc *state.Service) {
 	}
 	now.steady.AndNot(r.noteRejoining(svc, now))
 	r.witnesses.review(r.Now()-proofLife(fleet.Count(now.members)), now.steady)
-	r.reliable = roaring.AndNot(now.steady, r.witnesses.unproven)
+	r.counting, r.reliable = now.members, roaring.AndNot(now.steady, r.witnesses.unproven)
+	if fleet.IsDataService(svc.Spec.Run) {
+		r.counting = roaring.And(now.members, r.State.ReplicasOf(svc))
+		r.reliable.And(r.counting)
+	}
 	r.unconfirmed.AndNot(now.steady)
 	over := roaring.Or(now.steady, now.ended)
 	if r.goal != nil && r.HadTimeForReports() && fleet.KeepsReplicas(svc.TurnPolicy()) { // One that has failed before still gets the time for a start.

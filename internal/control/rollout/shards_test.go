@@ -352,3 +352,23 @@ func TestAnUnpinnedLastReplicaWaitsForAsLongAsItTakesAndHoldsUpNothing(t *testin
 	r.runUntil("every host catching up", func() bool { return r.serving(third.Release) == len(r.hosts) })
 	r.expectFewest(2)
 }
+
+func TestAHostThatStoodInForCanariesTakesATurnWhenTheIncidentEnds(t *testing.T) {
+	r := newCanaryRig(t, 2, 2)
+	r.bakeInWaves()
+	r.applyChange(func(s *api.Service) { s.Policy.MinHealthy = map[string]uint32{fleet.WholeService: 1} })
+	r.crashes = func(h *host, _ string) bool { return h.Number <= 2 }
+	r.land("sound")
+	var borrowed *host
+	r.runUntil("a run on a borrowed host", func() bool {
+		if groups := r.Svc().CanaryGroups; len(groups) == 2 {
+			borrowed = r.hosts[fleet.Hosts(groups[1].Hosts).Minimum()-1]
+		}
+		return borrowed != nil && !fleet.Deferred(r.goal, borrowed.Node) && fleet.HasCandidate(r.goal, fleet.Assign(r.goal, borrowed.Node))
+	})
+	r.Svc().Incidents = nil // As when canaries pass again.
+	r.Must(&api.Command{By: "ann", Kind: &api.Command_Freeze{Freeze: &api.ServiceOrder{Reason: "any change"}}})
+	if len(r.Svc().CanaryGroups) != 1 || !r.Svc().Deferred().Contains(borrowed.Number) {
+		t.Errorf("the groups are %v, and %v are deferred", r.Svc().CanaryGroups, r.Svc().Deferred())
+	}
+}

@@ -15,7 +15,11 @@ import (
 
 // A turnChoice has the hosts that get their turns now, and those that their shards cannot spare. A replica that is chosen while it
 // is down is deferred too: if its old program comes back first, to stop that takes a turn.
-type turnChoice struct{ chosen, needed, deferred *roaring.Bitmap }
+type turnChoice struct {
+	chosen, needed, deferred *roaring.Bitmap
+	// awaitsOthers means that only the turns of a program's other changes are in the way.
+	awaitsOthers bool
+}
 
 // budgetOfTurns is the budget for the stages in which hosts take turns.
 func (t *Term) budgetOfTurns(svc *state.Service, total *api.Amount, bounds []fleet.LabelBound, unavailable *roaring.Bitmap) *turnBudget {
@@ -92,7 +96,9 @@ func (p *progress) nextTurn() (Decision, bool) {
 		unchecked.AndNot(p.Reports.HostsWithAny(p.Service, api.Fact_KIND_FAILURES))
 		c.chosen = p.budgetOfTurns(p.svc, p.Policy.MaxUnavailable, fleet.LabelBounds(p.Policy), roaring.AndNot(switching, unchecked)).choose(unchecked)
 		if c.chosen.IsEmpty() {
-			c.chosen = budget.choose(roaring.AndNot(candidates, switching))
+			due := roaring.AndNot(candidates, switching)
+			fitting := p.programsHaveRoomFor(p.svc, due)
+			c.chosen, c.awaitsOthers = budget.choose(fitting), switching.IsEmpty() && fitting.IsEmpty() && !due.IsEmpty()
 		}
 		c.chosen.Or(roaring.AndNot(down, unchecked))
 		if c.deferred = roaring.New(); fleet.KeepsReplicas(p.Policy) {
@@ -114,7 +120,7 @@ func (p *progress) nextTurn() (Decision, bool) {
 	} else if chosen := p.withinProgramsBounds(p.svc, choice.chosen); !chosen.IsEmpty() {
 		d.Command = letSwitch(chosen)
 		d.Command.DeferToo = fleet.EncodeIfAny(roaring.And(choice.deferred, chosen))
-	} else if !choice.chosen.IsEmpty() {
+	} else if !choice.chosen.IsEmpty() || choice.awaitsOthers {
 		d.Wait = Waitf("a turn under the program's rollout.max_unavailable, which its own rollouts and those of its data share")
 	}
 	return d, true

@@ -40,7 +40,12 @@ func (t *Term) NextTurnBack(svc *state.Service) Decision {
 	// Silent hosts go back at once if they return after the turns, so those go on while that could empty a shard.
 	spared := func() bool {
 		silent := roaring.AndNot(roaring.And(waiting, svc.CountedOrPinned()), t.Reports.Present())
-		return live.replicas.floors(boundsBack(svc, keptInAHurry)).needed(silent).IsEmpty()
+		isNeededBy := func(program *state.Service) bool {
+			r := t.Tracker(program.Name()).replicas
+			r.look(program)
+			return !r.hurriedBudget(program).needed(roaring.And(silent, r.members)).IsEmpty()
+		}
+		return live.replicas.hurriedBudget(svc).needed(silent).IsEmpty() && !slices.ContainsFunc(t.programsSharingTurns(svc), isNeededBy)
 	}
 	if (finished && live.silentAreSpared.get(live.replicas, spared)) || t.Now() >= ends {
 		return Decision{Command: letSwitch(roaring.New())}
@@ -54,7 +59,7 @@ func (t *Term) NextTurnBack(svc *state.Service) Decision {
 		if live.replicas.tooSoon(svc) {
 			return c
 		}
-		c.chosen = t.withinProgramsBounds(svc, budget.choose(lingering))
+		c.chosen = t.withinProgramsBounds(svc, budget.choose(t.programsHaveRoomFor(svc, lingering)))
 		c.chosen.Or(live.replicas.hurry(svc, lingering, c.chosen, fleet.Count(waiting)+fleet.Count(admitted), began, ends))
 		return c
 	})
@@ -74,10 +79,17 @@ func (r *replicas) hurry(svc *state.Service, lingering, chosen *roaring.Bitmap, 
 	if fleet.Count(lingering)-fleet.Count(chosen) <= mayBeLeft {
 		return roaring.New()
 	}
-	hurried := r.floors(boundsBack(svc, keptInAHurry))
-	hurried.places = fleet.Count(lingering) - mayBeLeft
-	hurried.choose(chosen)
-	return hurried.choose(roaring.AndNot(lingering, chosen))
+	budget, others := r.hurriedBudget(svc), roaring.AndNot(lingering, chosen)
+	budget.places = fleet.Count(lingering) - mayBeLeft
+	budget.choose(chosen)
+	hurried := budget.choose(r.fitPrograms(svc, chosen, others, (*replicas).hurriedBudget, (*turnBudget).take))
+	r.promiseTurns(svc, others, roaring.Or(chosen, hurried))
+	return hurried
+}
+
+// hurriedBudget is what is left of a service's bounds in a rollback that is behind time.
+func (r *replicas) hurriedBudget(svc *state.Service) *turnBudget {
+	return r.floors(boundsBack(svc, keptInAHurry))
 }
 
 // allAccountedFor reports whether each of the hosts is either reporting or has been silent for some time. Hosts that are only

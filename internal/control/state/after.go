@@ -20,8 +20,8 @@ import (
 // ordersServicesFrom is the version of the state from which a file may have `after`. An older leader would ship in any order.
 const ordersServicesFrom = 4
 
-// earlierThan returns all the services that one comes after, directly or not, the earliest first.
-func (s *State) earlierThan(svc *Service) []*Service {
+// EarlierThan returns all the services that one comes after, directly or not, the earliest first.
+func (s *State) EarlierThan(svc *Service) []*Service {
 	return s.reachable(svc, func(other *Service) []string { return other.Spec.After })
 }
 
@@ -116,7 +116,7 @@ func (s *State) tellLater(svc *Service, cmd *api.Command, wasLive *api.Release, 
 // noteEarlier brings a service's notes up to date. It owes the rollback if it has any of the withdrawn commits.
 func (s *State) noteEarlier(svc *Service, withdrawn map[string]bool, due *api.DueRollback) {
 	var earlier []*branch.Branch
-	for _, other := range s.earlierThan(svc) {
+	for _, other := range s.EarlierThan(svc) {
 		earlier = append(earlier, other.Branch)
 	}
 	waited := svc.AwaitingCommits()

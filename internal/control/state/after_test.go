@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
 )
 
@@ -283,13 +284,40 @@ func TestAWithdrawnCommitReturnsOnlyWithWhatBroughtItBack(t *testing.T) {
 	}
 }
 
+func preview(l *Log, cmd *api.Command) (whole *api.RollbackPreview, err error) {
+	cmd.Service, cmd.At = l.Svc().Name(), l.Stamp()
+	for parts := (&state.Preview{Order: cmd}); whole == nil && err == nil; {
+		whole, err = l.ContinuePreview(parts)
+	}
+	return whole, err
+}
+
+func TestAPreviewOfManyServicesIsMadeInParts(t *testing.T) {
+	const followers = 20
+	l := withFollowers(t, followers, 2)
+	about(l, "last").Must(applyAfter("last", "", "later-3", "later-17"))
+	before, _ := l.Snapshot()
+	cmd := rollback()
+	cmd.Service, cmd.At = ServiceName, l.Stamp()
+	if whole, err := l.ContinuePreview(&state.Preview{Order: cmd}); whole != nil || err != nil {
+		t.Fatalf("the first part gives %v, %v", whole, err)
+	}
+	whole, err := preview(about(l, ServiceName), rollback())
+	if after, _ := l.Snapshot(); err != nil || !bytes.Equal(before, after) || len(whole.Services) != 1+followers || whole.Services[0].Service != ServiceName {
+		t.Fatalf("the preview is %v, %v; the state is the same: %t", whole, err, bytes.Equal(before, after))
+	}
+	for _, change := range whole.Services {
+		if change.CommitCount != 1 || change.ToCommit != "c00000" {
+			t.Errorf("the preview has %v", change)
+		}
+	}
+}
+
 func TestAPreviewSaysWhatARollbackDoesAndChangesNothing(t *testing.T) {
 	l := newChain(t)
 	shipInAll(l, "a", "b")
 	before, _ := l.Snapshot()
-	cmd := rollback()
-	cmd.Service, cmd.At = ServiceName, l.Stamp()
-	preview, err := l.PreviewRollback(cmd)
+	preview, err := preview(about(l, ServiceName), rollback())
 	if after, _ := l.Snapshot(); err != nil || !bytes.Equal(before, after) || len(preview.Services) != len(chainOfThree) {
 		t.Fatalf("the preview is %v, %v; the state is the same: %t", preview, err, bytes.Equal(before, after))
 	}

@@ -5,12 +5,13 @@ import (
 	"testing"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
 )
 
 // withFollowers returns a log in which so many services come after one, and all have shipped so many commits.
-func withFollowers(b *testing.B, followers, commits int) *Log {
-	l, services, ids := New(b, 3, nil), []string{ServiceName}, []string{}
+func withFollowers(t testing.TB, followers, commits int) *Log {
+	l, services, ids := New(t, 3, nil), []string{ServiceName}, []string{}
 	for i := range followers {
 		services = append(services, fmt.Sprint("later-", i))
 		about(l, services[i+1]).Must(applyAfter(services[i+1], "", ServiceName))
@@ -33,9 +34,16 @@ func BenchmarkAServiceWithFollowers(b *testing.B) {
 		l, merged := withFollowers(b, followers, 2000), 0
 		b.Run(fmt.Sprint(followers, "/preview"), func(b *testing.B) {
 			for b.Loop() {
+				if _, err := preview(l, rollback()); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+		b.Run(fmt.Sprint(followers, "/part of a preview"), func(b *testing.B) {
+			for b.Loop() {
 				cmd := rollback()
 				cmd.Service, cmd.At = ServiceName, l.Stamp()
-				if _, err := l.PreviewRollback(cmd); err != nil {
+				if _, err := l.ContinuePreview(&state.Preview{Order: cmd}); err != nil {
 					b.Fatal(err)
 				}
 			}

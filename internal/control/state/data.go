@@ -1,8 +1,11 @@
 package state
 
 import (
+	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/rejection"
@@ -32,12 +35,89 @@ func (s *State) checkData(spec *api.Service) error {
 		for _, reader := range s.Readers(old) {
 			if !slices.Contains(spec.Run.Readers, reader.Name()) {
 				return rejection.Conflictf("%s still reads %s: first %s", reader.Name(), spec.Name, stopReading)
+			} else if err := s.checkKeepsHostsOf(reader, old, spec.Hosts); err != nil {
+				return err
 			}
 		}
 	}
 	for _, name := range fleet.ReadNames(spec.Run) {
 		if err := s.checkRead(spec.Name, name, spec.Run.Reads[name]); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// checkKeepsHostsOf refuses new hosts for a data service that would take it from a host of its reader.
+func (s *State) checkKeepsHostsOf(reader, data *Service, hosts *api.Selector) error {
+	if !data.hasShipped() {
+		return nil
+	}
+	left := roaring.New()
+	for host := range roaring.Values(roaring.And(reader.Members(), data.Members())) {
+		if !fleet.Selects(hosts, s.Host(host)) {
+			left.Add(host)
+		}
+	}
+	if left.IsEmpty() {
+		return nil
+	}
+	return rejection.Conflictf("%s reads %s on %s, and could not start there again without it: keep those hosts, or take them from %[1]s too",
+		reader.Name(), data.Name(), fleet.FirstNames(s.HostNames(left)))
+}
+
+func (svc *Service) hasShipped() bool { return svc.Stable() != nil || svc.Running() != nil }
+
+// dataOn returns the data service that gives a host what a program reads, or nil.
+func (s *State) dataOn(host *api.Node, read *api.Read) *Service {
+	data := s.services[fleet.DataServiceOn(read, host)]
+	if data == nil || data.Deleted || !fleet.IsDataService(data.Spec.Run) || !fleet.Selects(data.Spec.Hosts, host) {
+		return nil
+	}
+	return data
+}
+
+// checkLabelsKeepData refuses labels with which a host would stay with a program, and lose some of its data.
+func (s *State) checkLabelsKeepData(reader *Service, host *api.Node) error {
+	if reader.Deleted || !reader.hasShipped() || !reader.Members().Contains(host.Number) || !fleet.Selects(reader.Spec.Hosts, host) {
+		return nil
+	}
+	for _, run := range reader.runsInUse() {
+		for _, name := range fleet.ReadNames(run) {
+			if had := s.dataOn(s.Host(host.Number), run.Reads[name]); had != nil && s.dataOn(host, run.Reads[name]) == nil {
+				return rejection.Conflictf("with those labels %s would lose %s, and %s could not start there again: "+
+					"first give %s hosts with such labels, or choose labels that take the host from %[3]s too", host.Name, had.Name(), reader.Name(), run.Reads[name].Service)
+			}
+		}
+	}
+	return nil
+}
+
+// CheckDataToReturnTo looks at the data that only the earlier settings read. Nothing has kept that from being deleted or moved.
+func (s nodeEffects) CheckDataToReturnTo(service string, earlier, present *api.Run) error {
+	for _, name := range fleet.ReadNames(earlier) {
+		read := earlier.Reads[name]
+		isSame := func(other string) bool {
+			return present.Reads[other].GetService() == read.Service && present.Reads[other].GetBy() == read.By
+		}
+		if slices.ContainsFunc(fleet.ReadNames(present), isSame) {
+			continue
+		}
+		sources := []*Service{s.services[read.Service]}
+		if read.By != "" {
+			sources = s.family(read.Service)
+		}
+		lacking := s.services[service].Members().Clone()
+		for _, data := range sources {
+			if data == nil || data.Deleted || !fleet.IsDataService(data.Spec.Run) || data.Stable() == nil {
+				continue
+			} else if !slices.Contains(data.Spec.Run.Readers, service) && lacking.Intersects(data.Members()) {
+				return fmt.Errorf("reads %s, whose readers no longer include %s", data.Name(), service)
+			}
+			lacking.AndNot(data.Members())
+		}
+		if !lacking.IsEmpty() {
+			return fmt.Errorf("reads %s, which %s no longer has", read.Service, s.Host(lacking.Minimum()).Name)
 		}
 	}
 	return nil
@@ -88,15 +168,20 @@ func (s *State) Readers(data *Service) (readers []*Service) {
 		if reader == nil || reader.Deleted || !reader.Members().Intersects(data.Members()) {
 			continue
 		}
-		runs := []*api.Run{reader.Spec.Run, reader.Stable().GetRun(), reader.Running().GetRelease().GetRun()}
-		for _, r := range fleet.Releases(reader.Goal) {
-			runs = append(runs, r.Run)
-		}
-		if slices.ContainsFunc(runs, func(run *api.Run) bool { return len(fleet.ReadsOf(run, data.Spec)) > 0 }) {
+		if slices.ContainsFunc(reader.runsInUse(), func(run *api.Run) bool { return len(fleet.ReadsOf(run, data.Spec)) > 0 }) {
 			readers = append(readers, reader)
 		}
 	}
 	return readers
+}
+
+// runsInUse returns the settings with which some host runs the service, or may come to.
+func (svc *Service) runsInUse() []*api.Run {
+	runs := []*api.Run{svc.Spec.Run, svc.Stable().GetRun(), svc.Running().GetRelease().GetRun()}
+	for _, r := range fleet.Releases(svc.Goal) {
+		runs = append(runs, r.Run)
+	}
+	return runs
 }
 
 // checkUnread refuses to delete data without which a program could not be started again.
@@ -125,17 +210,34 @@ func (s *State) BoundedReaders(data *Service) []*Service {
 	})
 }
 
-// ReadersBounds has at least one entry if a data service has bounded readers. A shard's replicas are kept only if it has all of them.
+// ReplicasOf returns the hosts of a data service that count as replicas: those on which it restarts a program whose shards keep some.
+func (s *State) ReplicasOf(data *Service) *roaring.Bitmap {
+	replicas := roaring.New()
+	for _, reader := range s.BoundedReaders(data) {
+		if fleet.KeepsReplicas(reader.TurnPolicy()) {
+			replicas.Or(roaring.AndNot(reader.Members(), reader.Canaries()))
+		}
+	}
+	if replicas.IsEmpty() {
+		return data.Members()
+	}
+	return roaring.And(replicas, data.Members())
+}
+
+// ReadersBounds has at least one entry if a data service has bounded readers. A shard's replicas are kept only if the data has all of them,
+// and no others.
 func (s nodeEffects) ReadersBounds(name string) (bounds []fleet.LabelBound) {
 	data := s.services[name]
+	replicas := s.ReplicasOf(data)
 	for _, reader := range s.BoundedReaders(data) {
 		bounds = append(bounds, fleet.LabelBound{})
+		own := roaring.AndNot(reader.Members(), reader.Canaries())
 		for _, bound := range fleet.LabelBounds(reader.TurnPolicy()) {
 			isOneShard := bound.Label != fleet.WholeService && bound.Label == data.Spec.GetFamily().GetLabel()
 			if isOneShard {
-				bound.Keep = bound.KeptOf(int(reader.Members().AndCardinality(data.Members())))
+				bound.Keep, bound.Implied = bound.KeptOf(int(own.AndCardinality(data.Members()))), false
 			}
-			if isOneShard || !bound.Implied && reader.Members().Equals(data.Members()) {
+			if isOneShard || own.Equals(replicas) {
 				bounds = append(bounds, bound)
 			}
 		}

@@ -4,13 +4,15 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 func dataFor(name string, readers ...string) *api.Service {
-	return &api.Service{Name: name, Run: &api.Run{Readers: readers}}
+	return &api.Service{Name: name, Run: &api.Run{Readers: readers}, Policy: &api.Policy{WavesPercent: []float64{100}}}
 }
 
 func readerOf(name string, read *api.Read) *api.Service {
@@ -94,5 +96,82 @@ func TestDataServicesWaitForEveryController(t *testing.T) {
 	l.Data().Version, l.OtherService = 3, "model"
 	if err := l.Do(fileOf(dataFor("model", "leaf"))).Err; err == nil || !strings.Contains(err.Error(), "upgraded") {
 		t.Errorf("the answer is %v", err)
+	}
+}
+
+// withReader returns a log in which leaf runs on every host, and reads a model and its shard of an index.
+func withReader(t *testing.T) *Log {
+	l := New(t, 3, nil)
+	for _, host := range []string{"h1", "h2", "h3"} {
+		l.Must(labelled(host, "shard", "a"))
+		l.Must(labelled(host, "disk", "large"))
+	}
+	leaf, model := readerOf("leaf", &api.Read{Service: "model"}), dataFor("model", "leaf")
+	leaf.Run.Reads["index"], leaf.Hosts, model.Hosts = &api.Read{By: "shard"}, hostsWith("name", "h1", "h2", "h3"), hostsWith("disk", "large")
+	index := dataFor("index", "leaf")
+	leaf.Policy = index.Policy
+	for _, s := range []*api.Service{model, fleet.FamilyMember(index, "shard", "a"), fleet.FamilyMember(index, "shard", "b"), leaf} {
+		about(l, s.Name).Must(fileOf(s))
+		if s.Name != "index-b" {
+			shipped(l, "first of "+s.Name)
+		}
+	}
+	return l
+}
+
+func hostsWith(label string, values ...string) *api.Selector {
+	return &api.Selector{Labels: map[string]*api.Values{label: {AnyOf: values}}}
+}
+
+func labelled(host, label, value string) *api.Command {
+	change := &api.ChangeNodeRequest{Name: host, Action: api.ChangeNodeRequest_ACTION_LABEL, SetLabels: map[string]string{label: value}}
+	return &api.Command{By: "ann", Kind: &api.Command_ChangeNode{ChangeNode: change}}
+}
+
+func TestDataLeavesAHostOnlyAfterItsReader(t *testing.T) {
+	l := withReader(t)
+	narrowed := func(name string) *api.Command {
+		spec := proto.CloneOf(about(l, name).Svc().Spec)
+		spec.Hosts = hostsWith("name", "h1", "h2")
+		return fileOf(spec)
+	}
+	rejected(l, narrowed("model"), "leaf reads model on h3")
+	rejected(l, labelled("h3", "disk", "small"), "h3 would lose model")
+	rejected(l, labelled("h3", "shard", "c"), "h3 would lose index-a")
+	l.Must(labelled("h3", "shard", "b"))
+
+	l.Must(narrowed("leaf"))
+	l.Must(narrowed("model"))
+	l.Must(labelled("h3", "shard", "c"))
+}
+
+func TestNoRollbackGoesToAReleaseWhoseDataHasGone(t *testing.T) {
+	elsewhere := dataFor("model", "leaf")
+	elsewhere.Hosts = hostsWith("name", "h1", "h3")
+	for refusal, change := range map[string]*api.Command{
+		"model, which h1 no longer has":               {By: "ann", Kind: &api.Command_DeleteService{DeleteService: &api.ServiceOrder{Reason: "unused"}}},
+		"model, which h2 no longer has":               fileOf(elsewhere),
+		"model, whose readers no longer include leaf": fileOf(dataFor("model", "other")),
+	} {
+		l := withReader(t)
+		spec := proto.CloneOf(l.Svc().Spec)
+		delete(spec.Run.Reads, "it")
+		l.Must(fileOf(spec))
+		shipped(l, "second")
+		shipped(l, "third")
+		about(l, "model").Must(change)
+
+		back := rollback()
+		back.GetRollback().To = BuildID("first of leaf")
+		rejected(about(l, "leaf"), back, refusal)
+		if _, err := preview(l, back); err == nil || len(l.Svc().EarlierReleases()) != 1 {
+			t.Errorf("the preview gives %v, and the releases to go back to are %v", err, l.Svc().EarlierReleases())
+		}
+		l.Must(rollback())
+		rejected(l, rollback(), refusal)
+
+		about(l, "model").Must(fileOf(dataFor("model", "leaf")))
+		shipped(l, "another model")
+		about(l, "leaf").Must(rollback())
 	}
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -18,7 +19,7 @@ type nodeEffects struct{ *State }
 
 func (s nodeEffects) CheckLabels(host *api.Node) error {
 	for _, svc := range s.Services() {
-		if err := svc.CheckLabels(host); err != nil {
+		if err := cmp.Or(svc.CheckLabels(host), s.checkLabelsKeepData(svc, host)); err != nil {
 			return err
 		}
 	}

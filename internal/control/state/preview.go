@@ -8,27 +8,73 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// maxPreviewedCommits bounds the commits that a preview names for each service.
-const maxPreviewedCommits = 20
+const (
+	// maxPreviewedCommits bounds the commits that a preview names for each service.
+	maxPreviewedCommits = 20
+	// servicesPerPart is how many later services one part of a preview copies, unless those that they come after make it more.
+	servicesPerPart = 4
+)
 
-// PreviewRollback returns all that a rollback would change, in its own service and in the later ones. It carries the order out on copies,
-// so it has no rule of its own. The order must have its time.
-func (s *State) PreviewRollback(cmd *api.Command) (*api.RollbackPreview, error) {
-	svc, err := s.Service(cmd.Service)
+// A Preview is of one rollback, whose order must have its time. Each later service costs a copy of its record, so it is made in parts, between
+// which the leader can get on with its work.
+type Preview struct {
+	Order *api.Command
+	// changes has the services that have been looked at. The entry is nil if one stays as it is.
+	changes map[string]*api.RollbackPreview_Service
+}
+
+// ContinuePreview makes the next part. After the last it returns all that the rollback would change, in its own service and in the later
+// ones, and until then nil.
+func (s *State) ContinuePreview(p *Preview) (*api.RollbackPreview, error) {
+	svc, err := s.Service(p.Order.Service)
 	if err == nil {
-		err = s.checkExpected(cmd)
+		err = s.checkExpected(p.Order)
 	}
 	if err != nil {
 		return nil, err
+	} else if p.changes == nil {
+		p.changes = map[string]*api.RollbackPreview_Service{}
 	}
 	involved := append([]*Service{svc}, s.LaterThan(svc)...)
-	dryRun := s.copyOfServices(involved)
-	dryRun.AdvanceClock(cmd.At)
-	if err := dryRun.changeInOrder(cmd).Err; err != nil {
+	if err := s.previewIn(p, s.nextPart(p, involved)); err != nil {
 		return nil, err
 	}
 	preview := &api.RollbackPreview{}
-	for _, before := range involved { // The earliest go first, and each may take further commits from those after it.
+	for _, other := range involved {
+		if change, seen := p.changes[other.Name()]; !seen {
+			return nil, nil
+		} else if change != nil {
+			preview.Services = append(preview.Services, change)
+		}
+	}
+	return preview, nil
+}
+
+// nextPart returns a few of the services that a preview lacks, with all of the involved ones that they come after, the earliest first.
+func (s *State) nextPart(p *Preview, involved []*Service) []*Service {
+	inPart, chosen := map[*Service]bool{involved[0]: true}, 0
+	for _, svc := range slices.Backward(involved) {
+		if _, seen := p.changes[svc.Name()]; seen || inPart[svc] {
+			continue
+		}
+		for _, needed := range append(s.EarlierThan(svc), svc) {
+			inPart[needed] = true
+		}
+		if chosen++; chosen == servicesPerPart {
+			break
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(involved), func(svc *Service) bool { return !inPart[svc] })
+}
+
+// previewIn carries the order out on copies of some services, so it has no rule of its own.
+func (s *State) previewIn(p *Preview, part []*Service) error {
+	cmd, dryRun := p.Order, s.copyOfServices(part)
+	dryRun.AdvanceClock(cmd.At)
+	if err := dryRun.changeInOrder(cmd).Err; err != nil {
+		return err
+	}
+	for i, before := range part { // The earliest go first, and each may take further commits from those after it.
 		after, stays := dryRun.services[before.Name()], ""
 		owes := after.DueRollback != nil
 		if owes {
@@ -44,19 +90,21 @@ func (s *State) PreviewRollback(cmd *api.Command) (*api.RollbackPreview, error) 
 		if after.RunsOnce() && after.WithdrawnIn(after.Stable()) != nil {
 			change.StaysBecause = "it has run.once, and what its runs have done stays done"
 		}
-		if before == svc || change.EndsRollout != "" || change.CommitCount > 0 || change.StaysBecause != "" {
-			preview.Services = append(preview.Services, change)
+		if i > 0 && change.EndsRollout == "" && change.CommitCount == 0 && change.StaysBecause == "" {
+			change = nil
 		}
+		p.changes[before.Name()] = change
 	}
-	return preview, nil
+	return nil
 }
 
-// copyOfServices returns a state in which commands may change some services without affecting the originals. It shares all others.
+// copyOfServices returns a state in which commands may change some services without affecting the originals. It shares the earlier
+// ones, and lacks all others.
 func (s *State) copyOfServices(services []*Service) *State {
 	data := &api.Snapshot{Version: s.Version(), Now: s.Now(), MemberList: s.MemberList(), Secrets: s.Secrets()}
 	dryRun := &State{Registry: s.ForDryRun(data), services: map[string]*Service{}}
 	for _, svc := range services {
-		for _, earlier := range s.earlierThan(svc) {
+		for _, earlier := range s.EarlierThan(svc) {
 			dryRun.services[earlier.Name()] = cmp.Or(dryRun.services[earlier.Name()], earlier)
 		}
 		record, scratch := svc.CopyRecord(true), dryRun.newService()
@@ -65,6 +113,9 @@ func (s *State) copyOfServices(services []*Service) *State {
 		scratch.editTrack().CopyHostsOf(svc.Track)
 		scratch.editTrack().Derive()
 		dryRun.services[svc.Name()] = scratch
+	}
+	for _, record := range data.Services {
+		record.Followers = slices.DeleteFunc(record.Followers, func(name string) bool { return dryRun.services[name] == nil })
 	}
 	return dryRun
 }

@@ -95,7 +95,8 @@ func (tr *Track) EarlierReleases() []*api.Release {
 	kept := tr.KeptReleases()
 	stable, code := tr.Stable(), CodeOf(tr.Stable())
 	return slices.DeleteFunc(kept, func(r *api.Release) bool {
-		return r.Build == stable.GetBuild() && CodeOf(r) == code || fleet.Moved(stable.GetRun(), r.Run) != "" || !branch.IsStored(tr.Build(r.Build))
+		return r.Build == stable.GetBuild() && CodeOf(r) == code || fleet.Moved(stable.GetRun(), r.Run) != "" || !branch.IsStored(tr.Build(r.Build)) ||
+			tr.registry.CheckDataToReturnTo(tr.Name(), r.Run, stable.GetRun()) != nil
 	})
 }
 

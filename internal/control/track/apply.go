@@ -115,7 +115,10 @@ func (tr Editor) Tidy() {
 	tr.ForgetOldRollouts(keptRollouts)
 	tr.forgetEndedFreezes()
 	tr.forgetOldChanges()
-	tr.editBranch().Review(tr.deriveSettings())
+	rounds := len(tr.CanaryRounds)
+	if tr.editBranch().Review(tr.deriveSettings()); len(tr.CanaryRounds) < rounds {
+		tr.tidyDeferral() // The end of an incident gives a borrowed host back.
+	}
 	tr.tendTryouts()
 }
 

@@ -2,6 +2,7 @@ package track
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -25,8 +26,14 @@ func (tr *Track) policyForRollout() *api.Policy {
 	}
 	policy.MinHealthy = map[string]uint32{}
 	maps.Copy(policy.MinHealthy, tr.Spec.Policy.MinHealthy)
+	policy.MaxUnavailablePer = map[string]*api.Amount{}
+	maps.Copy(policy.MaxUnavailablePer, tr.Spec.Policy.MaxUnavailablePer)
 	for _, bound := range bounds {
-		if bound.Keep > 0 {
+		isBounded := slices.ContainsFunc(fleet.LabelBounds(policy), func(own fleet.LabelBound) bool { return own.Label == bound.Label })
+		switch {
+		case bound.Implied && !isBounded: // It keeps one replica, unless the shard has no other.
+			policy.MaxUnavailablePer[bound.Label] = &api.Amount{Percent: 100}
+		case !bound.Implied && bound.Keep > 0:
 			policy.MinHealthy[bound.Label] = max(policy.MinHealthy[bound.Label], uint32(bound.Keep))
 		}
 	}

@@ -102,7 +102,7 @@ func (tr *Track) checkSomethingIsLeft(bad *api.Rollout, f fault) error {
 }
 
 // checkReturns refuses an operator's rollback that would take a stage to other data, or to another user or port along with its build,
-// or that would take a secret away from hosts, or give it to hosts which have been shut out of it.
+// or to a release whose data has gone, or that would take a secret away from hosts, or give it to hosts which have been shut out of it.
 func (tr *Track) checkReturns(f fault) error {
 	if err := cmp.Or(tr.checkEndsNoRotation(), tr.checkRunningKeepsFiles()); err != nil {
 		return err
@@ -125,6 +125,9 @@ func (tr *Track) checkReturns(f fault) error {
 		}
 		if moved != "" {
 			return rejection.Conflictf("rollout %s had another %s, which a rollback does not take back: %s", back.Rollout, moved, remedy)
+		}
+		if err := tr.registry.CheckDataToReturnTo(tr.Name(), back.Run, stable.Run); err != nil {
+			return rejection.Conflictf("the release of rollout %s %v, and so could not start: first bring that data back; otherwise, %s", back.Rollout, err, remedy)
 		}
 		for _, ref := range fleet.SecretRefs(back.Run) {
 			switch version := tr.versionToKeep(ref, stable); {

@@ -76,12 +76,12 @@ func (s *supervisor) switchData(p *program, v *api.DataVersion, permitEnds time.
 	s.mu.Unlock()
 
 	build, folder := to.Release.GetBuild(), p.template.Data
-	err := p.showData(build, to.Dir)
+	err := p.showData(versionName(name, build), to.Dir)
 	inTime := s.now() < permitEnds
 	if err == nil && inTime {
 		// The host may be frozen between the look at the clock and the switch.
-		if err, inTime = folder.point(name, build), s.now() < permitEnds; err == nil && !inTime {
-			err = folder.point(name, from)
+		if err, inTime = folder.point(name, versionName(name, build)), s.now() < permitEnds; err == nil && !inTime {
+			err = folder.point(name, versionName(name, from))
 		}
 	}
 	s.update(func() {
@@ -103,8 +103,8 @@ func (s *supervisor) switchData(p *program, v *api.DataVersion, permitEnds time.
 }
 
 // showData puts a build's files in the view of a running program.
-func (p *program) showData(build, dir string) error {
-	needsMount, err := p.template.Data.add(build, dir)
+func (p *program) showData(version, dir string) error {
+	needsMount, err := p.template.Data.add(version, dir)
 	if err != nil || !needsMount {
 		return err
 	}
@@ -113,15 +113,20 @@ func (p *program) showData(build, dir string) error {
 		return errors.New("its view of the host cannot be opened")
 	}
 	defer view.Close()
-	return view.ShowReadOnly(dir, p.template.Data.path(build))
+	return view.ShowReadOnly(dir, p.template.Data.path(version))
 }
 
 // dropUnusedData takes away the files that the program is known to have let go. The caller holds reloads.files.
 func (s *supervisor) dropUnusedData(p *program) {
+	var versions []string
 	s.mu.Lock()
-	builds := fleet.DataBuilds(p.status)
+	for _, v := range p.status.Data {
+		for _, build := range fleet.BuildsInUse(v) {
+			versions = append(versions, versionName(v.Name, build))
+		}
+	}
 	s.mu.Unlock()
-	p.template.Data.keep(fleet.ReadNames(p.run), builds)
+	p.template.Data.keep(fleet.ReadNames(p.run), versions)
 }
 
 func (p *program) stopWaitingFor(name string) {
@@ -139,10 +144,11 @@ func (s *supervisor) beginReload(p *program, v *api.DataVersion, interrupts bool
 	}
 	p.reloads.cancel[v.Name], v.Loading = cancel, true
 	read, service, build := p.run.Reads[v.Name], v.Service, v.Release.GetBuild()
+	version := versionName(v.Name, build)
 	go func() {
 		defer cancel()
 		defer context.AfterFunc(p.process.exited, cancel)()
-		err := s.reload(ctx, p, read, build)
+		err := s.reload(ctx, p, read, version)
 		if !s.endReload(ctx, p, v, err) {
 			return
 		} else if err != nil {
@@ -150,7 +156,7 @@ func (s *supervisor) beginReload(p *program, v *api.DataVersion, interrupts bool
 			return
 		}
 		s.logf(p, "has loaded build %s of %s", fleet.Short(build), service)
-		if interrupts && s.turnsToOtherVersion(ctx, p, read, build) {
+		if interrupts && s.turnsToOtherVersion(ctx, p, read, version) {
 			s.update(func() {
 				if ctx.Err() == nil {
 					s.beginReload(p, v, false)
@@ -179,8 +185,8 @@ func (s *supervisor) endReload(ctx context.Context, p *program, v *api.DataVersi
 	return wanted
 }
 
-// reload returns nil once the program has the build. Its error completes "it".
-func (s *supervisor) reload(ctx context.Context, p *program, read *api.Read, build string) error {
+// reload returns nil once the program has the version. Its error completes "it".
+func (s *supervisor) reload(ctx context.Context, p *program, read *api.Read, version string) error {
 	limit := fleet.Millis(read.GetTimeoutMs())
 	ctx, cancel := withRunningTimeout(ctx, limit)
 	defer cancel()
@@ -196,7 +202,7 @@ func (s *supervisor) reload(ctx context.Context, p *program, read *api.Read, bui
 			told = err == nil
 		}
 		if told {
-			if err = s.confirm(ctx, p, read, build); err == nil {
+			if err = s.confirm(ctx, p, read, version); err == nil {
 				return nil
 			}
 		}
@@ -236,7 +242,7 @@ func (p *program) quote(output string) string {
 }
 
 // confirm asks the program once which version it has.
-func (s *supervisor) confirm(ctx context.Context, p *program, read *api.Read, build string) error {
+func (s *supervisor) confirm(ctx context.Context, p *program, read *api.Read, version string) error {
 	ctx, cancel := withRunningTimeout(ctx, fleet.Millis(p.run.GetHealth().GetTimeoutMs()))
 	defer cancel()
 	var answer string
@@ -264,18 +270,18 @@ func (s *supervisor) confirm(ctx context.Context, p *program, read *api.Read, bu
 	default:
 		return nil
 	}
-	if !strings.Contains(answer, build) {
-		return fmt.Errorf("%w than %s, in %q", errOtherVersion, fleet.Short(build), p.quote(answer))
+	if !strings.Contains(answer, version) {
+		return fmt.Errorf("%w than %s, in %q", errOtherVersion, version, p.quote(answer))
 	}
 	return nil
 }
 
 // turnsToOtherVersion watches a program that has confirmed one version while it may still have been loading another.
-func (s *supervisor) turnsToOtherVersion(ctx context.Context, p *program, read *api.Read, build string) bool {
+func (s *supervisor) turnsToOtherVersion(ctx context.Context, p *program, read *api.Read, version string) bool {
 	ctx, cancel := withRunningTimeout(ctx, fleet.Millis(read.GetTimeoutMs()))
 	defer cancel()
 	for wait.Sleep(ctx, fleet.Millis(p.run.GetHealth().GetIntervalMs())) {
-		if errors.Is(s.confirm(ctx, p, read, build), errOtherVersion) {
+		if errors.Is(s.confirm(ctx, p, read, version), errOtherVersion) {
 			return true
 		}
 	}
@@ -285,7 +291,7 @@ func (s *supervisor) turnsToOtherVersion(ctx context.Context, p *program, read *
 // confirmFirstData is part of a program's readiness, so a program that cannot confirm anything fails in its own rollout, and not in the data's.
 func (s *supervisor) confirmFirstData(ctx context.Context, p *program) error {
 	for _, v := range p.order.GetData() {
-		if err := s.confirm(ctx, p, p.run.Reads[v.Name], v.Release.GetBuild()); err != nil {
+		if err := s.confirm(ctx, p, p.run.Reads[v.Name], versionName(v.Name, v.Release.GetBuild())); err != nil {
 			return fmt.Errorf("it does not confirm the data of %s: %w", v.Service, err)
 		}
 	}
@@ -296,8 +302,8 @@ func (s *supervisor) confirmFirstData(ctx context.Context, p *program) error {
 func (s *supervisor) resumeReloads(p *program) {
 	for _, v := range p.status.Data {
 		v.Next = nil
-		if build := v.Release.GetBuild(); p.template.Data.leadsTo(v.Name) != build && !v.HostFault {
-			_ = p.template.Data.point(v.Name, build) // The predecessor was killed before it had recorded a switch.
+		if version := versionName(v.Name, v.Release.GetBuild()); p.template.Data.leadsTo(v.Name) != version && !v.HostFault {
+			_ = p.template.Data.point(v.Name, version) // The predecessor was killed before it had recorded a switch.
 			s.beginReload(p, v, true)
 		} else if v.Loading {
 			s.beginReload(p, v, true)

@@ -106,6 +106,7 @@ type rig struct {
 	portListens           map[string]string
 	home                  api.Run_Home
 	homeDir, homeUserFile string
+	data                  []*api.DataVersion
 
 	client     *Client
 	disconnect context.CancelFunc
@@ -246,6 +247,7 @@ func (r *rig) startBy(permitEnds time.Duration, command []string) uint64 {
 		Program: r.orders + 1, Release: &api.Release{Build: "b", Run: run}, ByNs: int64(permitEnds),
 		StartTimeoutMs: run.Health.StartTimeoutMs, Dir: r.build, Listen: r.address, PortListens: r.portListens, Renewable: r.renewable,
 		Env: env, Candidate: r.candidate, PortsDir: r.portsDir, UsersDir: r.usersDir, Home: r.home, HomeDir: r.homeDir, HomeUserFile: r.homeUserFile,
+		Data: r.data,
 	}}})
 }
 

@@ -34,12 +34,13 @@ type dataChecks struct {
 	offAt  map[string]time.Duration
 	// troubleAt is when a program last failed, or a rollout was last rolled back.
 	troubleAt time.Duration
+	recalls   map[string]dataRecall // by build
 }
 
 func newDataChecks() dataChecks {
 	return dataChecks{
 		acceptedAt: map[string]time.Duration{}, ended: map[string]bool{}, succeeded: map[string]bool{},
-		usedAt: map[[2]string]time.Duration{}, offAt: map[string]time.Duration{},
+		usedAt: map[[2]string]time.Duration{}, offAt: map[string]time.Duration{}, recalls: map[string]dataRecall{},
 	}
 }
 
@@ -63,6 +64,8 @@ func (w *dataRun) Committed(cmd *api.Command, result state.Result) {
 	if w.note("commit %T of %s; error %v", cmd.Kind, cmd.Service, result.Err); cmd.GetRollback() != nil {
 		w.troubleAt = w.now()
 	}
+	w.followDataTurns(svc, cmd)
+	w.checkDataTryouts(svc)
 	for _, r := range svc.Rollouts {
 		if _, seen := w.acceptedAt[r.Id]; !seen {
 			w.acceptedAt[r.Id] = w.now()
@@ -87,7 +90,8 @@ func (w *dataRun) checkEnding(svc *state.Service, r *api.Rollout) {
 		w.noteUse()
 		for _, h := range w.dataHosts {
 			used := w.usedAt[[2]string{h.Name, build}]
-			if r.Previous != nil && fleet.Selects(svc.Spec.Hosts, h.Node) && w.now()-used > freshWithin+maxFaultLength*time.Duration(min(w.counts[Faults], 1)) {
+			isCounted := fleet.Selects(svc.Spec.Hosts, h.Node) && !svc.Pinned().Contains(h.Number)
+			if r.Previous != nil && isCounted && w.now()-used > freshWithin+maxFaultLength*time.Duration(min(w.counts[Faults], 1)) {
 				w.violate("P6", "build %s of %s has succeeded, and %s was not healthy on it", fleet.Short(build), r.Service, h.Name)
 			}
 		}
@@ -121,6 +125,9 @@ func (w *dataRun) ProgramChanging(e world.ProgramEvent) {
 	if e.Fails() {
 		w.troubleAt = w.now()
 	}
+	if w.has[Shards] {
+		w.checkDataReplica(h, e)
+	}
 	switch e.Change {
 	case world.Starts:
 		given := e.Order.GetStart().Data
@@ -137,7 +144,7 @@ func (w *dataRun) ProgramChanging(e world.ProgramEvent) {
 		w.counts[DataReloads]++
 		w.checkGiven(h, e.Program.Program, e.Order.GetChangeData().To)
 	case world.IsStopped:
-		if e.Order.MakeWay != nil {
+		if e.Order.MakeWay != nil && !w.has[Shards] {
 			w.checkTurn(h)
 		}
 	}
@@ -182,7 +189,7 @@ func (w *dataRun) checkTurn(stopping *dataHost) {
 func (w *dataRun) noteUse() {
 	for _, h := range w.dataHosts {
 		if p := h.Serving(leafService); p.GetHealthy() {
-			w.usedAt[[2]string{h.Name, p.Release.Build}] = w.now()
+			w.usedAt[[2]string{h.Name, p.Release.Build}], h.upAt = w.now(), w.now()
 			for _, v := range p.Data {
 				if !v.Loading && v.Failure == "" {
 					w.usedAt[[2]string{h.Name, v.Release.Build}] = w.now()

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -35,13 +36,26 @@ type dataRun struct {
 	// behaviours is by build. Those that are absent are sound.
 	behaviours map[string]scenario.Behaviour
 	made       int
+	// badShare is the chance that a build of a storm is bad, and patience how long sound builds of everything may take together.
+	badShare float64
+	patience time.Duration
+	// triedBuilds is by tryout.
+	triedBuilds map[string]string
 	dataChecks
 }
 
-func runWithData(seed uint64, trace io.Writer) Report {
+func newDataRun(seed uint64, mix Mix, trace io.Writer) *dataRun {
 	w := &dataRun{run: newRun(seed, stormPace, trace), behaviours: map[string]scenario.Behaviour{}, dataChecks: newDataChecks()}
-	w.has[Data], w.Model, w.Observer = true, w, w
-	w.pace.launch = []time.Duration{100 * ms, time.Second}
+	w.has, w.Model, w.Observer = Mix{Data: true, Shards: mix[Shards], Tryouts: mix[Tryouts]}, w, w
+	w.pace.launch, w.badShare, w.patience = []time.Duration{100 * ms, time.Second}, 0.3, dataDeadline
+	if w.has[Shards] && seed%4 == 0 { // Any failure excuses some stops.
+		w.badShare = 0
+	}
+	return w
+}
+
+func runWithData(seed uint64, mix Mix, trace io.Writer) Report {
+	w := newDataRun(seed, mix, trace)
 	w.startDataFleet(seed%3 == 0)
 	w.convergeOnNewBuilds()
 
@@ -83,25 +97,38 @@ func (w *dataRun) startDataFleet(keepsReplicas bool) {
 		leaf.Policy.MinHealthy = map[string]uint32{"shard": 1}
 	}
 	w.specs = []*api.Service{fleet.FamilyMember(data("index"), "shard", "0"), fleet.FamilyMember(data("index"), "shard", "1"), data("model"), data("flags"), leaf}
+	var spare []*api.Node
+	if w.has[Shards] {
+		spare = w.prepareDataShards(leaf)
+	}
+	if w.has[Tryouts] {
+		w.prepareDataTryouts(leaf)
+	}
 	w.note("the program is %v, with %v", leaf.Run, leaf.Policy)
 
 	w.startFleet(fleetSize{controllers: 3, relays: 2}, func() error {
 		var hosts []*api.Node
-		for i := range 2 * (2 + w.Random.IntN(3)) {
+		replicas := 2 + w.Random.IntN(3)
+		if w.has[Shards] {
+			replicas = max(replicas, replicasPerShard)
+		}
+		for i := range 2 * replicas {
 			hosts = append(hosts, &api.Node{
 				Name: fmt.Sprint("host-", i+1), Role: api.Role_ROLE_HOST, Region: fmt.Sprint("region-", i%regions), Rack: "rack",
 				Labels: map[string]string{"shard": fmt.Sprint(i % 2)},
 			})
 		}
-		err := w.Enrol(hosts)
+		err := w.Enrol(slices.Concat(hosts, spare))
 		for _, spec := range w.specs {
 			if err == nil {
 				err = w.Log.Insert(&api.Command{Service: spec.Name, Kind: &api.Command_ApplyService{ApplyService: spec}})
 			}
 		}
-		for i := range hosts {
+		for i := range len(hosts) + len(spare) {
 			h := &dataHost{w: w, memories: map[string]*api.HostMemory{}, builds: map[string]bool{}}
-			w.dataHosts = append(w.dataHosts, h)
+			if i < len(hosts) {
+				w.dataHosts = append(w.dataHosts, h)
+			}
 			h.Host = w.AddHost(w.newProcess(w.Log.Truth.Host(uint32(i+1))), h)
 		}
 		return err
@@ -134,6 +161,10 @@ func (w *dataRun) passFor(limit time.Duration, done func() bool) bool {
 // keepShipping has each service get a build soon after its last rollout has ended, and now and then one that overtakes or undoes that.
 func (w *dataRun) keepShipping() {
 	gap := pick(w.run, []time.Duration{2 * time.Second, 8 * time.Second})
+	rollbacks := 0.05
+	if w.has[Shards] {
+		rollbacks = 0.15
+	}
 	var next func()
 	next = func() {
 		if !w.storming {
@@ -143,7 +174,9 @@ func (w *dataRun) keepShipping() {
 		switch svc := w.truth(pick(w.run, w.specs).Name); {
 		case w.hasFaults && w.chance(0.25):
 			w.breakSomething()
-		case w.chance(0.05) && len(svc.Good()) > 1:
+		case w.has[Tryouts] && w.chance(0.2):
+			w.orderDataTryout()
+		case w.chance(rollbacks) && len(svc.Good()) > 1:
 			w.note("an operator rolls back %s", svc.Name())
 			rollout := svc.Stable().Rollout
 			if svc.Running() != nil {
@@ -151,13 +184,13 @@ func (w *dataRun) keepShipping() {
 			}
 			w.orderFor(svc.Name(), &api.Command{Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{Rollout: rollout}}})
 		case svc.Running() == nil || w.chance(0.05):
-			w.shipTo(svc.Name(), w.chance(0.3))
+			w.shipTo(svc.Name(), w.chance(w.badShare))
 		}
 	}
 	next()
 }
 
-func (w *dataRun) shipTo(service string, bad bool) (build string) {
+func (w *dataRun) makeBuild(bad bool) (build string) {
 	w.made++
 	build = fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, w.made)))
 	if bad {
@@ -166,9 +199,24 @@ func (w *dataRun) shipTo(service string, bad bool) (build string) {
 		b.S = scenario.Seconds(w.between(0, longestDefect).Seconds())
 		w.behaviours[build] = b
 	}
-	w.note("somebody ships build %s to %s: %v", fleet.Short(build), service, w.Behaviour(nil, &api.Release{Build: build}))
+	return build
+}
+
+func (w *dataRun) upload(service, build string) {
 	w.sendFor(service, &api.Command{Kind: &api.Command_RegisterBuild{RegisterBuild: &api.RegisterBuildRequest{Build: build}}})
 	w.after(300*ms, func() { pick(w.run, w.stores).add(build) })
+}
+
+func (w *dataRun) shipTo(service string, bad bool) (build string) {
+	build = w.makeBuild(bad)
+	w.note("somebody ships build %s to %s: %v", fleet.Short(build), service, w.Behaviour(nil, &api.Release{Build: build}))
+	w.upload(service, build)
+	if w.truth(service).FrozenBecause != "" {
+		thaw := &api.Command{Service: service, Kind: &api.Command_Thaw{Thaw: &api.ServiceOrder{ReplaceHotfix: true}}}
+		if w.Log.Truth.Aim(thaw, w.Log.Truth.FleetTime()) == nil {
+			w.orderFor(service, thaw)
+		}
+	}
 	w.after(600*ms, func() {
 		w.orderFor(service, &api.Command{Kind: &api.Command_StartRollout{StartRollout: &api.StartRolloutRequest{Build: build}}})
 	})
@@ -228,15 +276,18 @@ func (w *dataRun) breakSomething() {
 	w.note("fault: %s", what)
 	w.after(w.between(100*ms, pick(w.run, []time.Duration{3 * time.Second, 40 * time.Second})), func() {
 		w.note("undone: %s", what)
-		undo()
+		if undo(); strings.Contains(what, h.Name) {
+			h.troubledAt = w.now()
+		}
 		w.activeFaults, w.calmSince = w.activeFaults-1, w.now()
 	})
 }
 
 // convergeOnNewBuilds waits for what is running, ships a sound build of everything at once, and demands that all hosts end up on those.
 func (w *dataRun) convergeOnNewBuilds() {
-	w.passFor(dataDeadline, func() bool {
-		return w.Log.Leader() != nil && !slices.ContainsFunc(w.specs, func(s *api.Service) bool { return w.truth(s.Name).Running() != nil })
+	w.passFor(w.patience, func() bool {
+		isBusy := func(s *api.Service) bool { return w.truth(s.Name).Running() != nil || len(w.truth(s.Name).Pins) > 0 }
+		return w.Log.Leader() != nil && !slices.ContainsFunc(w.specs, isBusy)
 	})
 	w.passFor(30*time.Second, func() bool { return false })
 	wanted := map[string]string{}
@@ -258,14 +309,15 @@ func (w *dataRun) convergeOnNewBuilds() {
 		}
 		return ""
 	}
-	if !w.passFor(dataDeadline, func() bool { return lacking() == "" }) && !w.failed() {
-		w.violate("P9", "%v after sound builds were shipped, %s", dataDeadline, lacking())
+	if !w.passFor(w.patience, func() bool { return lacking() == "" }) && !w.failed() {
+		w.violate("P9", "%v after sound builds were shipped, %s", w.patience, lacking())
 	}
 }
 
 // A dataHost is a world.Host, and its world.Disk.
 type dataHost struct {
 	*world.Host
+	dataReplica
 	w        *dataRun
 	memories map[string]*api.HostMemory
 	builds   map[string]bool

@@ -58,7 +58,7 @@ func (w *run) report(seed uint64) Report {
 // Run plays one seed. If trace is not nil, it gets a line for everything that happens.
 func Run(seed uint64, mix Mix, trace io.Writer) Report {
 	if mix[Data] {
-		return runWithData(seed, trace)
+		return runWithData(seed, mix, trace)
 	}
 	w := newRun(seed, stormPace, trace)
 	w.drawFeatures(seed, mix)

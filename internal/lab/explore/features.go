@@ -34,7 +34,8 @@ const (
 	SlowBuilds Feature = "slow-builds"
 	// Order plays three services of one branch, each after the one before, in place of the usual one. A run has it only if it is asked for.
 	Order Feature = "order"
-	// Data replaces the run by one with a program and its data services, and none of the other features. A run has it only if it is asked for.
+	// Data replaces the run by one with a program and its data services, and of the other features only Shards and Tryouts.
+	// A run has it only if it is asked for.
 	Data Feature = "data"
 	// Pins has operators pin and unpin hosts. A run has it only if it is asked for.
 	Pins Feature = "pins"

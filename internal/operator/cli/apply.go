@@ -24,6 +24,14 @@ type application struct {
 	repeated bool // the key has been used
 }
 
+// rank puts data that leaves some hosts last, because its readers must leave them first.
+func (next application) rank() int {
+	if fleet.IsDataService(next.service.Run) && next.move.Leaving > 0 {
+		return 1
+	}
+	return 0
+}
+
 func (a *app) applyCommand() *cobra.Command {
 	var retry, hold, allowStop, takeBack, abandonData bool
 	var ifVersion int32
@@ -73,6 +81,7 @@ func (a *app) applyCommand() *cobra.Command {
 				return refusedError(err)
 			}
 		}
+		slices.SortStableFunc(applications, func(a, b application) int { return a.rank() - b.rank() })
 		for i, next := range applications {
 			request := &api.ApplyServiceRequest{
 				Key: next.key, Service: next.service, Retry: retry, RollOut: !hold, KeepOthersChanges: !takeBack, GroupDigest: digest,

@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/fleet/traffic"
 )
 
 func TestTrafficIsAddedUpAfterTheWarmUpAndTravelsOnlyInHeartbeats(t *testing.T) {
@@ -62,5 +65,46 @@ func TestACanaryRunIsComparedWithTheReleaseThatIsBeingRolledOut(t *testing.T) {
 				t.Errorf("whether %s is a control for the %s: %v", release, candidate, got)
 			}
 		}
+	}
+}
+
+// The last wave has no control. The whole fleet is slow for a while, and as that ends two hosts come back from a tryout to the stable release.
+func TestHostsThatComeBackFromATryoutAreNoControl(t *testing.T) {
+	b := newBench(t)
+	stable, next := &api.Release{Id: "old", Rollout: "r1"}, &api.Release{Id: "new", Rollout: "r2"}
+	g := &api.Goal{Service: "web", Epoch: 1, Stable: stable, Traffic: &api.TrafficPolicy{}, Assignments: []*api.Assignment{
+		{Group: fleet.PinGroupPrefix + fleet.TryoutPrefix + "t1", Hosts: fleet.EncodeHosts(roaring.BitmapOf(1, 2)), Release: stable},
+		{AllHosts: true, Release: next},
+	}}
+	l := b.lead(1, sign(g))
+	var hosts []*Host
+	for number := range uint32(18) {
+		hosts = append(hosts, b.join(number+1, "east"))
+		b.down(hosts[number])
+		b.report(hosts[number], healthy("web", 1, "any"))
+	}
+	b.up(l)
+	counts := func(quick, slow uint64) *api.RequestCounts {
+		byLatency := make([]uint64, traffic.Buckets)
+		byLatency[0], byLatency[traffic.Buckets-1] = quick, slow
+		return &api.RequestCounts{ByLatency: byLatency}
+	}
+	const slowFor, perSecond = 6, 20
+	for second := range uint64(slowFor + 5) {
+		for i, h := range hosts {
+			quick, slow := perSecond*(second-min(second, slowFor)), perSecond*min(second, slowFor)
+			sent := &api.HostTraffic{Service: "web", Release: next.Id, Rollout: next.Rollout, Past: counts(1000, 0), Total: counts(quick, slow)}
+			if i < 2 && second < slowFor {
+				sent.Release, sent.Rollout = "tried", "t1"
+			} else if i < 2 {
+				sent.Release, sent.Rollout, sent.Total = stable.Id, stable.Rollout, counts(quick, 0)
+			}
+			b.must(b.FromHost(b.now, h, &api.HostToRelay{Repeat: true, Traffic: []*api.HostTraffic{sent}}))
+		}
+		b.pass(time.Second)
+	}
+	// Only a verdict with a control bars a build.
+	if v := traffic.Judge([][]*api.TrafficSum{b.Heartbeat(l).GetSummary().GetTraffic().GetSums()}); v.Result != traffic.Bad || v.Controlled {
+		t.Errorf("the verdict is %v; has it a control: %t", v, v.Controlled)
 	}
 }

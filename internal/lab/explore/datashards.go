@@ -1,0 +1,104 @@
+package explore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/lab/world"
+)
+
+// With Shards, a run with data has a stop-first program whose shards keep replicas, and rollbacks that are often short of time. Every stop
+// of a healthy program is then held against those shards, whatever it is for.
+
+// A dataReplica is what the checks know about one host's program.
+type dataReplica struct {
+	// upAt is when it was last seen healthy, and troubledAt when it last failed or its host was last struck.
+	upAt, troubledAt time.Duration
+	// hurriedAt is when it was last stopped for a rollback that may have been behind time.
+	hurriedAt time.Duration
+	// tookTurn says that it was last stopped in a turn, so that the leader cannot have counted on it since.
+	tookTurn bool
+}
+
+// A dataRecall has the true times at which a build's rollback stops waiting for turns, and at which it starts to fall behind an even pace.
+type dataRecall struct{ hurriesAt, lastCall time.Duration }
+
+// prepareDataShards returns the hosts that only the data has, if any.
+func (w *dataRun) prepareDataShards(leaf *api.Service) (spare []*api.Node) {
+	leaf.Hosts = &api.Selector{Labels: map[string]*api.Values{shardLabel: {AnyOf: []string{"0", "1"}}}}
+	leaf.Run.Replace, leaf.Policy.MinHealthy = api.Run_REPLACE_STOP_FIRST, nil
+	leaf.Policy.MaxUnavailablePer = map[string]*api.Amount{shardLabel: {Hosts: pick(w.run, []uint32{1, 1, 2})}}
+	if w.chance(0.5) {
+		leaf.Policy.MinHealthy = map[string]uint32{shardLabel: 2}
+	}
+	rollbackDeadline := pick(w.run, []time.Duration{turnsRollbackDeadline, 2 * backWithin})
+	for _, spec := range w.specs {
+		spec.Policy.RollbackDeadlineMs, spec.Policy.DeadlineMs = rollbackDeadline.Milliseconds(), (2 * dataDeadline).Milliseconds()
+	}
+	if w.patience = 2 * dataDeadline; w.chance(0.5) {
+		return nil
+	}
+	return []*api.Node{{Name: "spare", Role: api.Role_ROLE_HOST, Region: "region-0", Rack: "rack"}}
+}
+
+// followDataTurns follows each command.
+func (w *dataRun) followDataTurns(svc *state.Service, cmd *api.Command) {
+	if !w.has[Shards] {
+		return
+	} else if cmd.GetChangeTurns() != nil || cmd.GetLetSwitch() != nil {
+		w.note("turns of %s %s: let %v switch; %v are deferred", svc.Name(), cmd.Tryout, fleet.Hosts(cmd.GetLetSwitch()), svc.Deferred())
+	}
+	for _, recall := range svc.Recalls {
+		build := svc.Rollout(recall.Rollout).GetRelease().GetBuild()
+		if _, known := w.recalls[build]; !known {
+			left := fleet.Millis(recall.LastCallFleetMs-w.Log.Truth.Now().FleetMs) * 98 / 100
+			w.recalls[build] = dataRecall{hurriesAt: w.now() + left/time.Duration(len(w.dataHosts)+1), lastCall: w.now() + left}
+		}
+	}
+}
+
+// checkDataReplica looks at each change to a program, as it happens.
+func (w *dataRun) checkDataReplica(h *dataHost, e world.ProgramEvent) {
+	p := e.Program
+	if e.Fails() || slices.ContainsFunc(p.Data, func(v *api.DataVersion) bool { return v.Failure != "" && e.Change == world.IsGivenData }) {
+		h.troubledAt = w.now()
+	} else if e.Change == world.TakesTraffic {
+		h.tookTurn = false
+	}
+	if e.Change != world.IsStopped || p.Phase != api.Program_PHASE_SERVING || !p.Healthy || e.Order.MakeWay == nil {
+		return
+	}
+	// A host needs no turn to give up on what has failed, to look into that, or to undo what it did while it was cut off.
+	if p.FaultNs != 0 || h.troubledAt != 0 && w.now() < h.troubledAt+servingWithin {
+		h.troubledAt = w.now()
+		return
+	}
+	kept := max(1, int(w.truth(leafService).Spec.Policy.MinHealthy[shardLabel]))
+	for _, build := range append(fleet.DataBuilds(p.Program), p.Release.Build) {
+		if recall, recalled := w.recalls[build]; recalled && w.now() >= recall.lastCall {
+			return
+		} else if recalled && w.now() >= recall.hurriesAt {
+			kept, h.hurriedAt = 1, w.now()
+		}
+	}
+	w.counts[ReplicasStopped]++
+	h.tookTurn = true
+	var up []string
+	for _, other := range w.dataHosts {
+		isUp := other.Serving(leafService).GetHealthy() || !other.tookTurn && w.now() < other.upAt+unseenLoss
+		if other != h && other.Labels[shardLabel] == h.Labels[shardLabel] && isUp {
+			up = append(up, other.Name)
+		}
+		// Which of two stops came first says nothing about which of them was hurried.
+		if other != h && other.tookTurn && other.hurriedAt >= other.upAt {
+			kept = 1
+		}
+	}
+	if len(up) < kept {
+		w.violate("P3", "%s stopped its program, and left %s with %v, and not the %d replicas that it must keep",
+			h.Name, fleet.ShardOf(h.Node, shardLabel), up, kept)
+	}
+}
