@@ -196,11 +196,13 @@ func ship(identityDir, name, service, dir string, shipper scenario.Shipper) erro
 		report(shipReport{State: state})
 		return nil
 	}
+	// As in `fleetwave ship`, the upload comes first. The controllers refuse an order for a build that no store has.
+	uploaded := publication.Upload(ctx, nil) == nil
 	var upload sync.WaitGroup
 	defer upload.Wait()
 	upload.Go(func() {
-		for ctx.Err() == nil && (publication.Upload(ctx, nil) != nil || publication.AwaitReady(ctx) != nil) {
-			wait.Sleep(ctx, time.Second)
+		for (!uploaded || publication.AwaitReady(ctx) != nil) && wait.Sleep(ctx, time.Second) {
+			uploaded = publication.Upload(ctx, nil) == nil
 		}
 	})
 	state.Rollout, state.Refused, err = Order(ctx, func(key string) (*api.Rollout, error) {
