@@ -322,7 +322,7 @@ func (d *dayRun) approveAsStatusAsks() {
 	switch {
 	case strings.Contains(waitingFor, "gets new settings"):
 		d.play(day.Step{Pause: time.Second, Act: day.Approve})
-	case strings.Contains(waitingFor, "an approval that names its build") && named >= 0:
+	case strings.Contains(waitingFor, "an approval") && named >= 0:
 		choice := len(rollouts) - 1 - named
 		d.play(day.Step{Pause: time.Second, Act: day.ApproveBuild, Choice: choice}, day.Step{Act: day.ApproveForLast, Choice: choice})
 	}
