@@ -134,7 +134,7 @@ func (br *Branch) HotfixForBuilders() *api.Hotfix {
 func (br *Branch) DescribeHotfixes() (all []*api.HotfixStatus) {
 	add := func(h *api.Hotfix, holds bool, state string) {
 		all = append(all, &api.HotfixStatus{Id: h.Id, Ref: h.Ref, Holds: holds, Description: fmt.Sprintf("%s%s, by %s%s: %s%s",
-			h.Ref, fleet.Suffix(" at commit ", fleet.Short(h.Commit)), h.By, fleet.Suffix(", for ", h.Reason), state, fleet.Suffix("; it lacks ", h.Lacks))})
+			h.Ref, fleet.Suffix(" at commit ", fleet.Short(h.Commit)), h.By, fleet.Suffix(", because ", h.Reason), state, fleet.Suffix("; it lacks ", h.Lacks))})
 	}
 	if h := br.ActiveHotfix(); h != nil && br.isMerged(h) {
 		add(h, true, "the branch has its change, and the next build with commit "+fleet.Short(h.Carriers[len(h.Carriers)-1])+" replaces it")

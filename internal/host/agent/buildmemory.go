@@ -65,7 +65,7 @@ func describeBuildMemory(builds *cache.Cache, o cache.Options, obstacle string) 
 	case !o.Pin:
 		return fmt.Sprintf("builds may have %.1f GB of memory, and are read again before each start, since the agent may not lock memory", float64(budget)/1e9)
 	}
-	return fmt.Sprintf("large builds may have %.1f GB of memory, so that the disk gets deltas and a start reads nothing", float64(budget)/1e9)
+	return fmt.Sprintf("large builds are kept in up to %.1f GB of memory, so only their changes are written to the disk, and programs start without reading it", float64(budget)/1e9)
 }
 
 // earlierBuildMemory returns the folder that an earlier agent made, if it can be used, or "".

@@ -37,7 +37,9 @@ func (a *app) whereCommand() *cobra.Command {
 				return a.awaitCommit(ctx, &request, timeout)
 			}
 			found, err := a.client.GetCommit(ctx, &request)
-			if connect.CodeOf(err) == connect.CodeNotFound {
+			if isNoCommitID(request.Commit, err) {
+				return noCommitID(request.Commit)
+			} else if connect.CodeOf(err) == connect.CodeNotFound {
 				return fmt.Errorf("%s: if it was pushed just now add --wait 1m, and otherwise see `fleetwave status`",
 					client.Message(err))
 			} else if err != nil {
@@ -49,6 +51,15 @@ func (a *app) whereCommand() *cobra.Command {
 	c.Flags().DurationVar(&timeout, "wait",
 		0, "follow it for up to this long, until it is live in every service (exit code 0) or has failed in one (3)")
 	return c
+}
+
+// isNoCommitID reports whether a commit was not found, and never will be, because what names it is not an id.
+func isNoCommitID(commit string, err error) bool {
+	return connect.CodeOf(err) == connect.CodeNotFound && strings.Trim(commit, "0123456789abcdefABCDEF") != ""
+}
+
+func noCommitID(commit string) error {
+	return fmt.Errorf("no commit %q is known: name a commit by its id, which `git rev-parse` prints for HEAD, a branch or a tag", commit)
 }
 
 // checkService fails if a service has been named that is known not to exist. Waiting for a commit of it would be in vain.
@@ -73,6 +84,8 @@ func (a *app) awaitCommit(ctx context.Context, request *api.GetCommitRequest, ti
 		found, err := a.client.GetCommit(ctx, request)
 		if code := connect.CodeOf(err); err != nil && code != connect.CodeNotFound && code != connect.CodeUnavailable {
 			return err
+		} else if isNoCommitID(request.Commit, err) {
+			return noCommitID(request.Commit)
 		}
 		switch stage := found.GetStage(); {
 		case (stage == fleet.CommitLive || stage == fleet.CommitIgnored) && !branchesRead:

@@ -76,6 +76,8 @@ func (l *eventList) run(ctx context.Context, args []string) (err error) {
 	switch {
 	case l.follow:
 		return l.keepFollowing(ctx, list.Cursor)
+	case list.More && l.request.Service != "":
+		l.notef("These are the newest %d. For earlier ones give --until or --limit.", len(list.Events))
 	case list.More:
 		l.notef("These are the newest %d. For earlier ones give --until or --limit, or name a service.", len(list.Events))
 	case len(list.Events) == 0:

@@ -251,6 +251,8 @@ func (a *app) labelCommand() *cobra.Command {
 		func(ctx context.Context, key string, args []string) error {
 			if len(request.SetLabels)+len(request.RemoveLabels) == 0 {
 				return usageError("give --set KEY=VALUE or --remove KEY")
+			} else if strings.Contains(args[0], "=") {
+				return usageError("labels are changed on one host at a time: give its name, which `fleetwave hosts %s` lists", args[0])
 			}
 			request.Key, request.Name = key, args[0]
 			node, err := a.client.ChangeNode(ctx, request)

@@ -378,7 +378,7 @@ func (a *app) printPlan(p *plan) {
 		t.add("Statuses", "each commit gets one at "+p.Forge)
 	}
 	if p.HoldsCommits {
-		t.add("Holds", "later commits ship without one that fails, unless it changes source.in_order")
+		t.add("Holds", "later commits ship without one that fails, unless it changes a path under source.in_order")
 	}
 	if p.RevertsPerHour > 0 {
 		how := "builders push a revert of each to the branch"

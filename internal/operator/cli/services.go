@@ -77,7 +77,10 @@ func (a *app) thawCommand() *cobra.Command {
 				a.printf("The whole fleet is still frozen, so its commits wait until that ends.")
 			}
 			for _, commit := range again {
-				a.printf("Commit %s was rolled back, and goes out again with the next build.", short(commit))
+				// The thaw may have waited for builders to see a revert.
+				if found, err := a.client.GetCommit(ctx, &api.GetCommitRequest{Service: order.Service, Commit: commit}); err != nil || found.Commit.GetRevertedBy() == "" {
+					a.printf("Commit %s was rolled back, and goes out again with the next build.", short(commit))
+				}
 			}
 		})
 	})

@@ -101,7 +101,9 @@ func serviceState(s *api.ServiceStatus, problems []diagnosis.Problem, nowMs int6
 	if s.Health.GetHealthy() == 0 && s.Health.GetDown().GetCount() > 0 {
 		parts = append(parts, "down")
 	}
-	if returning := s.Health.GetReturning(); returning != nil {
+	if returning := s.Health.GetReturning(); diagnosis.ReturningFromTryouts(s) {
+		parts = append(parts, "ending a tryout, with "+count(returning.Count, "host")+" to go")
+	} else if returning != nil {
 		parts = append(parts, "rolling back, with "+count(returning.Count, "host")+" to go")
 	}
 	restarting := fleet.IsRestart(s.Rollout) && s.Rollout.Ending == nil

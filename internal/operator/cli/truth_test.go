@@ -24,6 +24,24 @@ func TestAServiceIsNotIdleWhileHostsServeWhatWasRolledBack(t *testing.T) {
 	}
 }
 
+func TestTheEndOfATryoutIsNotCalledARollback(t *testing.T) {
+	passed := &api.Tryout{State: api.Tryout_STATE_PASSED, Hosts: []string{"h1", "h2"}, HoldsHosts: true}
+	for _, test := range []struct{ returning, title, state string }{
+		{"h2", "A tryout of app has ended, and still serves on 1 host", "ending a tryout"},
+		{"h3", "The release of app that was rolled back still serves on 1 host", "rolling back"},
+	} {
+		s := &api.ServiceStatus{Service: "app", Tryouts: []*api.Tryout{passed},
+			Health: &api.ServiceHealth{Hosts: 5, Healthy: 4, Returning: &api.SomeHosts{Count: 1, Names: []string{test.returning}}}}
+		problems := diagnosis.Diagnose(nil, []*api.ServiceStatus{s})
+		if len(problems) != 1 || !strings.HasPrefix(problems[0].Title, test.title) {
+			t.Errorf("while %s goes back, the problems are %v", test.returning, problems)
+		}
+		if got := serviceState(s, problems, 0); !strings.HasPrefix(got, test.state) {
+			t.Errorf("while %s goes back, the state is %q", test.returning, got)
+		}
+	}
+}
+
 func TestALogKeepsCharactersThatLieAcrossTwoReads(t *testing.T) {
 	const text = "試験に合格しました\n"
 	var printed strings.Builder

@@ -158,11 +158,28 @@ func rollingBack(s *api.ServiceStatus) []Problem {
 	if returning.GetCount() <= max(s.Overdue.GetPresent(), s.Health.GetKept().GetHosts().GetCount()) {
 		return nil
 	}
+	release := "The release of " + s.Service + " that was rolled back"
+	if ReturningFromTryouts(s) {
+		release = "A tryout of " + s.Service + " has ended, and"
+	}
 	return []Problem{{
 		Kind: Pending, Next: "`fleetwave hosts --troubled --service " + s.Service + "`",
-		Title:  fmt.Sprintf("The release of %s that was rolled back still serves on %s: %s", s.Service, count(returning.Count, "host"), Names(returning)),
+		Title:  fmt.Sprintf("%s still serves on %s: %s", release, count(returning.Count, "host"), Names(returning)),
 		Detail: "A host goes on serving it until it has had its turn, and its next program is ready.",
 	}}
+}
+
+// ReturningFromTryouts reports whether the hosts that are going back are those of tryouts that have ended.
+func ReturningFromTryouts(s *api.ServiceStatus) bool {
+	var hosts []string
+	for _, t := range s.Tryouts {
+		if t.HoldsHosts {
+			hosts = append(hosts, t.Hosts...)
+		}
+	}
+	returning := s.Health.GetReturning()
+	return returning != nil && int(returning.Count) <= len(hosts) &&
+		!slices.ContainsFunc(returning.Names, func(name string) bool { return !slices.Contains(hosts, name) })
 }
 
 // lateForRollback leaves out the hosts that are silent or down, which other problems name.

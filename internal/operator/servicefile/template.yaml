@@ -1,7 +1,7 @@
 # A Fleetwave service. Send it to the fleet with `fleetwave apply FILE`. Settings that are commented out show an example.
 name: "NAME"
 
-# With a source, every commit to the branch is built and rolled out. Without one, use `fleetwave ship PATH`.
+# With a source, every commit to the branch is built and rolled out. Without one, use `fleetwave ship SERVICE PATH`.
 # source:
 #   repository: https://git.example.com/NAME.git
 #   branch: main
