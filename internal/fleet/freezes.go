@@ -26,3 +26,11 @@ func WallTime(unixMs int64) string {
 	}
 	return time.UnixMilli(unixMs).UTC().Format(time.DateTime) + " UTC"
 }
+
+// ThawCommand returns the command that ends a service's freeze.
+func ThawCommand(service, frozenBecause string) string {
+	if frozenBecause == FrozenWithFleet {
+		service = "--fleet"
+	}
+	return "`fleetwave thaw " + service + "`"
+}

@@ -78,10 +78,7 @@ type Editor struct{ *Registry }
 
 // ReadersBounds is that of Services.
 func (reg *Registry) ReadersBounds(service string) []fleet.LabelBound {
-	if reg.IsDryRun() {
-		return nil
-	}
-	return reg.services.ReadersBounds(service)
+	return cmp.Or(reg.services, reg.original).ReadersBounds(service)
 }
 
 // CheckDataToReturnTo is that of Services.

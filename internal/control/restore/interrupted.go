@@ -109,7 +109,7 @@ func (k Keeper) adoptTurnsBack(last *api.Goal) {
 			waiting.Or(roaring.AndNot(hosts, k.Canaries()))
 		}
 	}
-	if waiting.And(k.Members()); !waiting.IsEmpty() && fleet.BoundsSwitching(k.Spec.Policy) {
+	if waiting.And(k.Members()); !waiting.IsEmpty() && fleet.BoundsSwitching(k.Bounds()) {
 		turns.Waiting = fleet.EncodeHosts(waiting)
 		k.Turns = turns
 	}

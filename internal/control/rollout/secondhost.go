@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -52,18 +53,27 @@ func (p *progress) timeFirstHost() {
 }
 
 // secondHosts returns the hosts that could try the build after it has failed on exactly one. It is empty if no such try is
-// needed. They are in the failed host's region if possible, since a build can be bad in one region only.
+// needed. They are in the failed host's region if possible, since a build can be bad in one region only. If it does well there,
+// the other replicas of that host's shard come next, since it can be bad in one shard only too.
 func (p *progress) secondHosts() *roaring.Bitmap {
 	if fleet.Count(p.failed) != 1 || p.sparesHealthyHosts() || fleet.Count(p.assigned) >= FlakyOneIn && !p.cannotSucceed() {
 		return roaring.New()
 	}
 	able := roaring.AndNot(p.holding, roaring.FastOr(p.failed, p.evidence.flaky, p.cannotRun(), p.neededInWaves()))
+	near := able
 	for _, region := range p.State.Regions() {
 		if region.Hosts.Intersects(p.failed) && region.Hosts.Intersects(able) {
-			return roaring.And(able, region.Hosts)
+			near = roaring.And(able, region.Hosts)
 		}
 	}
-	return able
+	if shards := p.finestShards(p.Policy); shards != nil && p.outlastedFailure(near) {
+		for s := range shards.shardsOf(p.failed) {
+			if replicas := slices.Collect(s.among(able)); len(replicas) > 0 {
+				return roaring.BitmapOf(replicas...)
+			}
+		}
+	}
+	return near
 }
 
 // sparesHealthyHosts reports whether a second try is too dear: in an incident, a program that is stopped first may not come back.

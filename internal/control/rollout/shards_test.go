@@ -372,3 +372,11 @@ func TestAHostThatStoodInForCanariesTakesATurnWhenTheIncidentEnds(t *testing.T) 
 		t.Errorf("the groups are %v, and %v are deferred", r.Svc().CanaryGroups, r.Svc().Deferred())
 	}
 }
+
+func TestABuildThatFailsInOneShardOnlyIsTriedOnAnotherOfItsReplicas(t *testing.T) {
+	r := newShardRig(t, 3, &api.Policy{WavesPercent: []float64{33, 100}, BakeMs: 1000})
+	r.crashes = func(h *host, build string) bool { return h.Number > 6 && is("next")(h, build) }
+	if ending := r.ending(r.ship("next")); ending.Cause != api.Cause_CAUSE_VERDICT {
+		t.Error(ending)
+	}
+}

@@ -88,7 +88,7 @@ func (live *tryout) prepare(svc *state.Service, t *api.TryoutRecord) Decision {
 	case t.Tryout.Build == "":
 		return Decision{Wait: Waitf("a builder to build it")}
 	case svc.FrozenBecause != "":
-		return Decision{Wait: Waitf("`fleetwave thaw %s`", svc.Name())}
+		return Decision{Wait: Waitf("%s", fleet.ThawCommand(svc.Name(), svc.FrozenBecause))}
 	case svc.CheckTryoutInOrder(t) != nil:
 		return Decision{Wait: Waitf("an earlier service: %v", svc.CheckTryoutInOrder(t))}
 	case track.TakingTurnsBack(svc.Turns):

@@ -212,8 +212,12 @@ func (s *State) BoundedReaders(data *Service) []*Service {
 
 // ReplicasOf returns the hosts of a data service that count as replicas: those on which it restarts a program whose shards keep some.
 func (s *State) ReplicasOf(data *Service) *roaring.Bitmap {
+	return replicasAmong(data, s.BoundedReaders(data))
+}
+
+func replicasAmong(data *Service, readers []*Service) *roaring.Bitmap {
 	replicas := roaring.New()
-	for _, reader := range s.BoundedReaders(data) {
+	for _, reader := range readers {
 		if fleet.KeepsReplicas(reader.TurnPolicy()) {
 			replicas.Or(roaring.AndNot(reader.Members(), reader.Canaries()))
 		}
@@ -228,8 +232,12 @@ func (s *State) ReplicasOf(data *Service) *roaring.Bitmap {
 // and no others.
 func (s nodeEffects) ReadersBounds(name string) (bounds []fleet.LabelBound) {
 	data := s.services[name]
-	replicas := s.ReplicasOf(data)
-	for _, reader := range s.BoundedReaders(data) {
+	if data == nil {
+		return nil
+	}
+	readers := s.BoundedReaders(data)
+	replicas := replicasAmong(data, readers)
+	for _, reader := range readers {
 		bounds = append(bounds, fleet.LabelBound{})
 		own := roaring.AndNot(reader.Members(), reader.Canaries())
 		for _, bound := range fleet.LabelBounds(reader.TurnPolicy()) {

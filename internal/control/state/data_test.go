@@ -175,3 +175,31 @@ func TestNoRollbackGoesToAReleaseWhoseDataHasGone(t *testing.T) {
 		about(l, "leaf").Must(rollback())
 	}
 }
+
+// withDataBeforeItsReader returns a log about a model that has succeeded twice, and has then got a reader whose hosts take turns.
+func withDataBeforeItsReader(t *testing.T) *Log {
+	l := New(t, 3, nil)
+	about(l, "model").Must(fileOf(dataFor("model", "leaf")))
+	shipped(l, "first")
+	shipped(l, "bad")
+	leaf := readerOf("leaf", &api.Read{Service: "model"})
+	leaf.Policy = &api.Policy{WavesPercent: []float64{100}, MinHealthy: map[string]uint32{fleet.WholeService: 2}}
+	about(l, "leaf").Must(fileOf(leaf))
+	shipped(l, "code")
+	return about(l, "model")
+}
+
+func TestARollbackOfDataTakesTurnsUnderBoundsThatAreNewerThanItsRollout(t *testing.T) {
+	l := withDataBeforeItsReader(t)
+	if l.Must(rollback()); fleet.Count(fleet.Hosts(l.Svc().Turns.GetWaiting())) != 3 {
+		t.Errorf("the turns are %v", l.Svc().Turns)
+	}
+}
+
+func TestKeepLetsTheTurnsOfARollbackOfDataGoOn(t *testing.T) {
+	l := withDataBeforeItsReader(t)
+	last := restoredAfter(l, func() { l.Must(rollback()) })
+	if kept(about(l, "model"), last); fleet.Count(fleet.Hosts(l.Svc().Turns.GetWaiting())) != 3 {
+		t.Errorf("the turns are %v", l.Svc().Turns)
+	}
+}

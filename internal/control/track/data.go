@@ -13,7 +13,7 @@ import (
 
 // policyForRollout returns the policy of a rollout that is accepted now.
 func (tr *Track) policyForRollout() *api.Policy {
-	if !fleet.IsDataService(tr.Spec.Run) {
+	if !fleet.IsDataService(tr.Spec.GetRun()) {
 		return tr.Spec.Policy
 	}
 	bounds := tr.registry.ReadersBounds(tr.Name())
@@ -40,10 +40,10 @@ func (tr *Track) policyForRollout() *api.Policy {
 	return policy
 }
 
-// Bounds returns the policy whose bounds hold between rollouts.
+// Bounds returns the policy whose bounds hold between rollouts. Data may have got its readers since its last rollout, or lost that in a restore.
 func (tr *Track) Bounds() *api.Policy {
-	if last := tr.Latest().GetPolicy(); fleet.IsDataService(tr.Spec.GetRun()) && fleet.BoundsSwitching(last) {
+	if last := tr.Latest().GetPolicy(); fleet.IsDataService(tr.Spec.GetRun()) && fleet.KeepsReplicas(last) {
 		return last
 	}
-	return tr.Spec.Policy
+	return tr.policyForRollout()
 }

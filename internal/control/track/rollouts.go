@@ -86,8 +86,8 @@ func (tr Editor) startRollout(cmd *api.Command, req *api.StartRolloutRequest) (*
 	running := tr.Running()
 	switch {
 	case tr.FrozenBecause != "" && !req.DespiteFreeze:
-		return nil, rejection.Conflictf("%[1]s is frozen (%[2]s): run `fleetwave thaw %[1]s`, or ship with --despite-freeze",
-			tr.Name(), tr.FrozenBecause)
+		return nil, rejection.Conflictf("%s is frozen (%s): run %s, or ship with --despite-freeze",
+			tr.Name(), tr.FrozenBecause, fleet.ThawCommand(tr.Name(), tr.FrozenBecause))
 	case tr.checkEndsNoRotation() != nil:
 		return nil, tr.checkEndsNoRotation()
 	case running.GetStageIndex() > 0 && !fleet.IsRotation(running) && !fleet.IsRestart(running):

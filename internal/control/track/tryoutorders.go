@@ -92,7 +92,7 @@ func (tr *Track) checkTryout(order *api.TryRequest) error {
 	case tr.whyNoTryouts(nil) != "":
 		return rejection.Conflictf("%s", tr.whyNoTryouts(nil))
 	case tr.FrozenBecause != "":
-		return rejection.Conflictf("%[1]s is frozen (%[2]s): try it after `fleetwave thaw %[1]s`", tr.Name(), tr.FrozenBecause)
+		return rejection.Conflictf("%s is frozen (%s): try it after %s", tr.Name(), tr.FrozenBecause, fleet.ThawCommand(tr.Name(), tr.FrozenBecause))
 	case others >= maxOpenTryouts:
 		return rejection.Conflictf("%[1]s has %[2]d tryouts already: wait for one, or end it with `fleetwave try %[1]s REF --end`", tr.Name(), others)
 	case int(order.Count) > tr.roomForTryout(order.Ref):

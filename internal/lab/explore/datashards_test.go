@@ -95,9 +95,9 @@ func TestShardsStayUpInAStormOfDataAndTryouts(t *testing.T) {
 	}
 }
 
-// The program cannot be started on data that has been taken back, so such a host needs both turns at once. In seed 3 the two have the same hosts.
+// The program cannot be started on data that has been taken back, so such a host needs both turns at once. In these seeds the two have the same hosts.
 func TestRollbacksOfAProgramAndItsDataDoNotWaitForEachOther(t *testing.T) {
-	playOnShardsWithData(t, []uint64{3}, func(w *dataRun) {
+	playOnShardsWithData(t, []uint64{7, 12}, func(w *dataRun) {
 		w.setRollbackDeadline(fleet.MaxRollbackDeadline)
 		// The data would begin with these hosts, and the program begins with others.
 		first := &api.Selector{Labels: map[string]*api.Values{"name": {AnyOf: []string{"host-1", "host-2"}}}}

@@ -149,6 +149,8 @@ func (a *app) follow(ctx context.Context, rollout *api.Rollout, ready <-chan err
 			why := client.Message(r.err)
 			if ctx.Err() != nil {
 				why = "stopped watching"
+			} else if connect.CodeOf(r.err) == connect.CodeNotFound {
+				return &exitError{ExitUnknown, fmt.Errorf("%s: the controllers may have been restored since, so see `fleetwave status %s`", why, rollout.Service)}
 			}
 			return &exitError{ExitUnknown,
 				fmt.Errorf("%s, but rollout %s goes on: follow it with `fleetwave watch %[2]s`", why, rollout.Id)}

@@ -218,6 +218,6 @@ func (a *app) printKept(ctx context.Context, service string, now *api.GetService
 		}
 	}
 	if now.FrozenBecause != "" {
-		a.printf("  It is frozen until `fleetwave thaw %s`: %s.", service, now.FrozenBecause)
+		a.printf("  It is frozen until %s: %s.", fleet.ThawCommand(service, now.FrozenBecause), now.FrozenBecause)
 	}
 }
