@@ -9,8 +9,8 @@ import (
 )
 
 // The rounds that no train waits for would take every idle builder on a rough day, mostly for commits that their authors are about to
-// fix. So slow builds have a budget, which all services share. Once it is spent, such rounds go one at a time. Nothing else is held
-// back by it. See journal/hearings.md.
+// fix. So slow builds have a budget, which all services share. Once it is spent, each service has one such round at a time. Nothing
+// else is held back by it. See journal/hearings.md.
 
 const (
 	// buildsPerCommit is what each commit adds to the budget.
@@ -54,15 +54,15 @@ func (b *budget) charge(now time.Duration, svc *state.Service, j judge.Job) {
 	b.at, b.memory = now, budgetMemory*svc.LeastBuildTime()
 }
 
-// isOverBudget reports whether a job must wait for the budget, because no train waits for it and another such round is being built.
+// isOverBudget reports whether a job must wait for the budget, because no train waits for it and its service has another such round.
 func (q *Queue) isOverBudget(now time.Duration, j job) bool {
 	if !takesTwo(j.svc, j.Job) || j.Urgency == judge.Blocking {
 		return false
 	} else if _, builds := q.Builders(); q.budget.left(now) > -float64(builds)/overdraftOneIn {
 		return false
 	}
-	for _, claim := range q.claims {
-		if claim.isLaterRound(now) {
+	for key, claim := range q.claims {
+		if key.service == j.svc.Name() && claim.isLaterRound(now) {
 			return true
 		}
 	}
