@@ -115,8 +115,9 @@ def end_every_order(f: Stack) -> None:
     for service in [*PORTS, "model"]:
         f.order("unpin", service, "--all")
     f.order("try", "api", "--end")
-    for commit in {e["args"][2] for e in f.events("ordered") if e["args"][0] == "hold"}:
-        if f.ask("GetCommit", commit=commit, service="api").get("stage") == "held":
+    for name, commit in list(f.ids.items()):
+        if any(e["args"][:3] == ["hold", "api", commit] for e in f.events("sent")):
+            until(lambda n=name: f.stage(n, "api") != "None", 5)  # A connection from before a restore gives no answer.
             f.order("free", "api", commit)
 
 

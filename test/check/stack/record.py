@@ -146,11 +146,10 @@ class Record:
 
     def troubled(self, host: str, since: float, t: float) -> bool:
         """Whether a fault of this host lasted into that time."""
-        for e in self.of["fault"]:
-            if host in e["on"] and e["t"] < t:
-                if min((h["t"] for h in self.of["healed"] if host in h["on"] and h["t"] > e["t"]), default=self.end) > since:
-                    return True
-        return False
+        return any(host in e["on"] and e["t"] < t and self.healed(host, e["t"]) > since for e in self.of["fault"])
+
+    def healed(self, host: str, struck: float) -> float:
+        return min((e["t"] for e in self.of["healed"] if host in e["on"] and e["t"] > struck), default=self.end)
 
     def totals(self) -> str:
         done = collections.Counter(" ".join(e["args"][:1 + (e["args"][0] == "hosts")]) for e in self.of["ordered"] if e["fate"] == "ok")

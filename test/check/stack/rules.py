@@ -172,7 +172,7 @@ def lapses(r: Record, service: str, host: str) -> Iterator[tuple[float, float]]:
     """Yields each time at which a host may stop serving, and the one after which it must not stop again once it has served."""
     for e in r.of["fault"]:
         if e["what"] == "power cut" and host in e["on"]:
-            yield e["t"], e["t"] + 1
+            yield e["t"], r.healed(host, e["t"])
     for p in r.programs:
         if (p.service, p.host) == (service, host):
             if p.broken and (service in r.stack["keep"]):
