@@ -253,6 +253,25 @@ func TestKeepRemovesTheRest(t *testing.T) {
 	mustFetch(t, d, old)
 }
 
+// An agent reports damage if a build that is still listed loses a chunk while it is being checked.
+func TestBuildsAreUnlistedBeforeKeepDropsAnyChunk(t *testing.T) {
+	d := open(t, t.TempDir(), Options{})
+	var dropped atomic.Int32
+	for seed := range byte(2) {
+		c := mustFetch(t, d, program(t, random(seed, chunk)))
+		defer c.Watch(func(int) {
+			dropped.Add(1)
+			if listed := d.List(); len(listed) > 0 {
+				t.Errorf("a chunk was dropped while %v were listed", listed)
+			}
+		})()
+	}
+	check(t, d.Keep(nil))
+	if dropped.Load() == 0 {
+		t.Error("no chunk was dropped")
+	}
+}
+
 func TestKeepLeavesWhatTheCacheDidNotMake(t *testing.T) {
 	dir := t.TempDir()
 	others := []string{"notes", "release-1.0/app.tar", "trash-old/app.tar", strings.Repeat("a", 64), strings.Repeat("b", 64) + "/app.tar"}
