@@ -1,7 +1,7 @@
 # When the swarm fills every link
 
 [The run on 20,160 hosts](two-questions-for-many-machines.md) left two things unexplained: five whole racks were late, and the leader changed with no fault in place.
-Its links were slow, so that a piece took a fifth of a second. Both were followed up on one machine. Neither mend has run on separate machines.
+Its links were slow, so that a piece took a fifth of a second. Both were followed up on one machine. Both mends later ran [on 5,040 hosts](five-thousand-hosts.md).
 
 ## The late hosts and racks
 

@@ -116,5 +116,4 @@ passes calls to the leader, which it shares with the builders' thousand.
 The answer is yes if a ship of 200 MB takes at most 1.05 times as long as on a tenth of the hosts with the same links, with at most 1.2 copies into each region. The checker must then pass a stream of commits, some of them bad,
 in which the leader, a rack's power and a region are lost while commits are still arriving.
 
-No such run was made. The earlier one fitted 84 hosts on a machine of five cores, so 60 machines would hold 5,040, and eight the fleet to compare with. It needs four things that were set aside with its scenario:
-`servers_apart`, `control_mbit`, `probe_every_s` and a size for each fresh build. Without them the largest fleet that has run is 16 hosts on each of 252 machines.
+The earlier run fitted 84 hosts on a machine of five cores, so 60 machines hold 5,040, and eight the fleet to compare with. [five-thousand-hosts](five-thousand-hosts.md) has the answer.
