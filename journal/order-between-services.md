@@ -84,3 +84,6 @@ One later seed stalled in the judge, with a fix that depends on both a barred co
 
 With 500 a merge took 150 ms, until notes were renewed only for the commits that the stable release lacks.
 A preview copies every follower's record under the leader's lock, and `rollback` asks for one first. With hundreds of followers it should copy them a few at a time.
+
+It now does. Each part carries the order out on the first service, four later ones and all that those come after, and the lock is free between parts. With 500 followers a part took 17 ms, and the whole 3.4 s,
+on a busy machine. A chain in which each service comes after the last is still one part. To share the commits that a rollback leaves alone would be quicker, but one wrong guess about those would change the real state.

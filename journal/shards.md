@@ -151,7 +151,7 @@ A wrong guess: a planted bug that removed the floor from the budget did not stop
 
 On real processes, nine hosts with `min_healthy: {shard: 2}` took a tryout, a pin and new data at once, on a busy machine. When the tryout ended, one shard had a single ready replica for 4 s. No request failed. Ten further runs on a quieter machine did not show it.
 Their logs did show a tryout's host getting its turn while another replica held one for the data. The check that fits both into the program's bounds had been given the tryout's track in place of the service, and so saw only two hosts.
-It now gets the service, and in the same run the second host waits. That this was also the cause of the 4 s is from reading, and no test in virtual time has tryouts and data together.
+It now gets the service, and in the same run the second host waits. That this was also the cause of the 4 s is from reading, and [a later test](data-and-its-readers.md#the-two-inferred-causes) bears it out.
 
 The price is time. A host does not use a turn for data during its bake, and its shard waits meanwhile, so a tryout on two replicas of one shard can take two bakes.
 

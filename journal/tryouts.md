@@ -42,7 +42,7 @@ Of 68,878 requests, 495 failed, all of them on the bad build's two hosts and wit
 
 But a sound commit of the train's was barred for its traffic in that run, in a last wave and just as the bad tryout's hosts came back. The run did not keep the verdict's figures. A status from a moment earlier showed slow requests and
 no control, and the machine was overloaded. Without a control that bars nothing. The likely cause is that the two hosts had just started the stable release, were no worse than before, and so counted as a control.
-Hosts in a tryout's group are therefore nobody's control now. In one more run, with a load of 33, every commit shipped: in 11 s without tryouts and in 11 to 16 s with them. Of 62,004 requests, 509 failed, all on the bad build.
+Hosts in a tryout's group are therefore nobody's control now, and [a test](data-and-its-readers.md#the-two-inferred-causes) has since shown that cause. In one more run, with a load of 33, every commit shipped: in 11 s without tryouts and in 11 to 16 s with them. Of 62,004 requests, 509 failed, all on the bad build.
 
 ## Cost
 

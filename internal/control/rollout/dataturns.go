@@ -8,6 +8,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/control/track"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -99,12 +100,15 @@ func (t *Term) fitPrograms(svc *state.Service, chosen, candidates *roaring.Bitma
 		restarting.Or(roaring.And(chosen, roaring.AndNot(r.members, r.switching.hosts)))
 		budget := budgetOf(r, program)
 		budget.countAsSwitching(roaring.Or(restarting, roaring.AndNot(r.rejoining.hosts, r.switching.hosts)))
+		mayBeUp := roaring.FastOr(r.healthy, t.unchecked(program), t.Tracker(svc.Name()).replicas.healthy)
 		candidates = filter(candidates, func(host uint32) bool {
 			switch {
-			case !r.members.Contains(host) || !r.healthy.Contains(host):
+			case !r.members.Contains(host):
 				return true
-			case restarting.Contains(host) || r.switching.hosts.Contains(host):
-				// It has its place. But that may be from a hurried rollback, or for a change that stops nothing.
+			case !mayBeUp.Contains(host):
+				return true // The track too has seen that it is down, and so defers it in case it comes up first.
+			case !r.healthy.Contains(host) || restarting.Contains(host) || r.switching.hosts.Contains(host):
+				// It needs no place. But the one that it has may be from a hurried rollback, or for a change that stops nothing.
 				return budget.keepsEnoughBeside(host)
 			}
 			return admits(budget, host)
@@ -196,6 +200,24 @@ func (b *turnBudget) countAsSwitching(hosts *roaring.Bitmap) {
 // keepsEnoughBeside is canSpare for a host that is counted as switching already.
 func (b *turnBudget) keepsEnoughBeside(host uint32) bool {
 	return !slices.ContainsFunc(b.labels, func(label *labelBudget) bool { return b.shardOf(host, label).steady < b.shardOf(host, label).keep })
+}
+
+// neededByReaders returns those of some hosts with turns for data that a reader's shard could not spare any more.
+func (t *Term) neededByReaders(svc *state.Service, hosts *roaring.Bitmap) *roaring.Bitmap {
+	needed := roaring.New()
+	if hosts.IsEmpty() || !fleet.IsDataService(svc.Spec.Run) {
+		return needed
+	}
+	for _, program := range t.programsSharingTurns(svc) {
+		r := t.Tracker(program.Name()).replicas
+		r.look(program)
+		floors := r.floors(fleet.LabelBounds(program.TurnPolicy()))
+		if track.TakingTurnsBack(svc.Turns) {
+			floors = r.hurriedBudget(program)
+		}
+		needed.Or(floors.needed(roaring.FastAnd(hosts, r.members, r.healthy)))
+	}
+	return needed
 }
 
 // stillReading returns the hosts that need a data service until its readers have had their turns to drain.

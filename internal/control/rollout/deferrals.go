@@ -113,6 +113,7 @@ func (d *deferrals) takeBack(svc *state.Service) turnChanges {
 	d.witnesses.unusedTurns.Or(roaring.AndNot(mayWait, d.behind))
 	floors := d.floors(bounds)
 	last := filter(mayWait, func(host uint32) bool { return !floors.canSpare(host) })
+	last.Or(d.neededByReaders(svc, mayWait))
 	if c.atRisk = !last.IsEmpty(); c.atRisk || !toHold.IsEmpty() {
 		d.quietUntil = d.Now() + fleet.PermitDrain + fleet.ReportEvery
 	}

@@ -380,3 +380,20 @@ func TestABuildThatFailsInOneShardOnlyIsTriedOnAnotherOfItsReplicas(t *testing.T
 		t.Error(ending)
 	}
 }
+
+func TestARollbacksTurnsOutlastASilentReplicaThatItsShardNeeds(t *testing.T) {
+	r := newShardRig(t, 1, &api.Policy{MinHealthy: map[string]uint32{"shard": 2}})
+	stable, next := r.Svc().Stable(), r.ship("next")
+	r.mustSucceed(next)
+	r.runFor(fleet.ReportLife)
+	r.order(withdraw())
+	r.runUntil("the first replica going back", func() bool { return r.hosts[0].serving.GetId() == stable.Id })
+	r.hosts[1].dead, r.hosts[2].dead = true, true
+	r.runFor(time.Minute)
+	r.hosts[2].dead = false // It was only cut off.
+	if r.runFor(time.Minute); r.hosts[2].serving.GetId() != next.Release.Id {
+		t.Error("it went back at once, and left one replica")
+	}
+	r.hosts[1].dead = false
+	r.runUntil("the others going back", func() bool { return r.serving(stable) == 3 })
+}

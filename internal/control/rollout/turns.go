@@ -92,8 +92,7 @@ func (p *progress) nextTurn() (Decision, bool) {
 		}
 		// A host that is down already has nothing to lose. One that only cannot check its program needs a turn, and gets the first.
 		down := roaring.And(candidates, switching)
-		unchecked := roaring.And(down, p.Reports.HostsWithAny(p.Service, api.Fact_KIND_SERVES))
-		unchecked.AndNot(p.Reports.HostsWithAny(p.Service, api.Fact_KIND_FAILURES))
+		unchecked := roaring.And(down, p.unchecked(p.svc))
 		c.chosen = p.budgetOfTurns(p.svc, p.Policy.MaxUnavailable, fleet.LabelBounds(p.Policy), roaring.AndNot(switching, unchecked)).choose(unchecked)
 		if c.chosen.IsEmpty() {
 			due := roaring.AndNot(candidates, switching)
@@ -124,6 +123,20 @@ func (p *progress) nextTurn() (Decision, bool) {
 		d.Wait = Waitf("a turn under the program's rollout.max_unavailable, which its own rollouts and those of its data share")
 	}
 	return d, true
+}
+
+// unchecked returns the hosts that serve and have had no failure. If such a host is not healthy, it may only be unable to check its program.
+// Data still serves while its readers are down, so it goes by theirs.
+func (t *Term) unchecked(svc *state.Service) *roaring.Bitmap {
+	hosts := roaring.AndNot(t.Reports.HostsWithAny(svc.Name(), api.Fact_KIND_SERVES), t.Reports.HostsWithAny(svc.Name(), api.Fact_KIND_FAILURES))
+	if fleet.IsDataService(svc.Spec.Run) {
+		withReader := roaring.New()
+		for _, reader := range t.State.Readers(svc) {
+			withReader.Or(t.unchecked(reader))
+		}
+		hosts.And(withReader)
+	}
+	return hosts
 }
 
 // stagesTakingTurns returns the hosts of every stage in which hosts take turns. A bound that is a share is a share of these.

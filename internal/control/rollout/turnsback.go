@@ -37,15 +37,15 @@ func (t *Term) NextTurnBack(svc *state.Service) Decision {
 	broken := t.reportedOfStable(svc, api.Fact_KIND_KEEPS_FAILING, (*api.Release).GetRollout)
 	switching.AndNot(broken)
 	finished := lingering.IsEmpty() && !switching.Intersects(t.Reports.Present()) && t.allAccountedFor(waiting)
-	// Silent hosts go back at once if they return after the turns, so those go on while that could empty a shard.
+	// Silent hosts go back at once if they return after the turns, so those go on while that could take a shard below min_healthy.
 	spared := func() bool {
 		silent := roaring.AndNot(roaring.And(waiting, svc.CountedOrPinned()), t.Reports.Present())
 		isNeededBy := func(program *state.Service) bool {
 			r := t.Tracker(program.Name()).replicas
 			r.look(program)
-			return !r.hurriedBudget(program).needed(roaring.And(silent, r.members)).IsEmpty()
+			return !r.floors(boundsBack(program, math.MaxInt)).needed(roaring.And(silent, r.members)).IsEmpty()
 		}
-		return live.replicas.hurriedBudget(svc).needed(silent).IsEmpty() && !slices.ContainsFunc(t.programsSharingTurns(svc), isNeededBy)
+		return live.replicas.floors(boundsBack(svc, math.MaxInt)).needed(silent).IsEmpty() && !slices.ContainsFunc(t.programsSharingTurns(svc), isNeededBy)
 	}
 	if (finished && live.silentAreSpared.get(live.replicas, spared)) || t.Now() >= ends {
 		return Decision{Command: letSwitch(roaring.New())}

@@ -92,7 +92,7 @@ func (r *replicas) callWitnesses(svc *state.Service) (challenges []*api.Challeng
 
 // witnessesOf returns the steady replicas whose proofs may be needed for the turns of some hosts. A large shard is not asked as a whole.
 func (r *replicas) witnessesOf(svc *state.Service, hosts *roaring.Bitmap) *roaring.Bitmap {
-	witnesses, others := roaring.New(), roaring.AndNot(r.reliable, hosts)
+	witnesses, others, steadyDue := roaring.New(), roaring.AndNot(r.reliable, hosts), roaring.And(r.reliable, hosts)
 	for _, bound := range fleet.LabelBounds(svc.TurnPolicy()) {
 		if bound.Keep == 0 {
 			continue
@@ -104,6 +104,11 @@ func (r *replicas) witnessesOf(svc *state.Service, hosts *roaring.Bitmap) *roari
 				if wanted--; wanted == 0 {
 					break
 				}
+			}
+			// A wave and a deferral may each have chosen a host that the other relies on. The later ones then vouch for the first.
+			if lacking := wanted - spareWitnesses; lacking > 0 {
+				due := slices.Sorted(s.among(steadyDue))
+				witnesses.AddMany(due[min(len(due), max(1, len(due)-lacking)):])
 			}
 		}
 	}

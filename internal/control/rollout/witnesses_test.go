@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -84,5 +86,16 @@ func TestReplicasOnTheirFallbackDoNotKeepAFixFromAnEarlierStage(t *testing.T) {
 	}
 	r.mustSucceed(r.ship("fix"))
 	r.awaitStages("fix", "fix", "fix")
+	r.expectFewest(2)
+}
+
+func TestAWaveAndADeferralDoNotWaitForEachOthersWitnesses(t *testing.T) {
+	r := newShardRig(t, 1, &api.Policy{WavesPercent: []float64{100}, MinHealthy: map[string]uint32{"shard": 2}})
+	next := r.ship("next")
+	r.runUntil("the wave", func() bool { return r.Svc().Turns != nil })
+	first := fleet.EncodeHosts(roaring.BitmapOf(1))
+	r.Must(&api.Command{Kind: &api.Command_LetSwitch{LetSwitch: first}, DeferToo: first})
+	r.elect() // The new leader finds both due at its first look.
+	r.mustSucceed(next)
 	r.expectFewest(2)
 }

@@ -228,6 +228,10 @@ func replicasAmong(data *Service, readers []*Service) *roaring.Bitmap {
 	return roaring.And(replicas, data.Members())
 }
 
+// eachHostAlone stands in for shards that only the reader can count. It limits nothing, since a lone replica may switch. But as under any
+// bound that keeps replicas, hosts that fall silent lose their turns, and those that a success has missed wait for one.
+var eachHostAlone = fleet.LabelBound{Label: "name", Keep: 1, Implied: true}
+
 // ReadersBounds has at least one entry if a data service has bounded readers. A shard's replicas are kept only if the data has all of them,
 // and no others.
 func (s nodeEffects) ReadersBounds(name string) (bounds []fleet.LabelBound) {
@@ -247,6 +251,8 @@ func (s nodeEffects) ReadersBounds(name string) (bounds []fleet.LabelBound) {
 			}
 			if isOneShard || own.Equals(replicas) {
 				bounds = append(bounds, bound)
+			} else if bound.Keep > 0 {
+				bounds = append(bounds, eachHostAlone)
 			}
 		}
 	}

@@ -121,3 +121,30 @@ func TestRollbacksOfAProgramAndItsDataDoNotWaitForEachOther(t *testing.T) {
 		}
 	})
 }
+
+// One shard's index has only half of the hosts that the program counts. In seed 0 it changes by a restart.
+func TestATurnForOneShardsDataIsTakenBackForTheWholeProgramsSake(t *testing.T) {
+	playOnShardsWithData(t, []uint64{0}, func(w *dataRun) {
+		leaf := proto.CloneOf(w.truth(leafService).Spec)
+		leaf.Policy.MaxUnavailablePer, leaf.Policy.MinHealthy = nil, map[string]uint32{fleet.WholeService: uint32(len(w.dataHosts) - 1)}
+		w.orderFor(leafService, &api.Command{Kind: &api.Command_ApplyService{ApplyService: leaf}})
+		build := w.shipTo("index-0", false)
+		admitted := func() *roaring.Bitmap { return fleet.Hosts(w.truth("index-0").Turns.GetAdmitted()) }
+		w.Clock.RunUntil(time.Minute, func() bool { return !admitted().IsEmpty() })
+
+		late, other := w.dataHosts[admitted().Minimum()-1], w.dataHosts[1]
+		late.Freeze(true)
+		other.PowerOff()
+		other.Programs.PowerOff()
+		w.passFor(2*unseenLoss, func() bool { return false })
+		late.Freeze(false)
+		if w.passFor(backWithin, func() bool { return false }); w.counts[ReplicasStopped] > 0 {
+			w.violate("P3", "%s has used its turn, although the program could no longer spare it", late.Name)
+		}
+		other.Programs.Start()
+		other.Start()
+		if !w.passFor(w.patience, func() bool { return w.truth("index-0").Stable().Build == build }) && !w.failed() {
+			w.violate("P9", "the index has not succeeded")
+		}
+	})
+}

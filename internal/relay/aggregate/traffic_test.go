@@ -68,12 +68,17 @@ func TestACanaryRunIsComparedWithTheReleaseThatIsBeingRolledOut(t *testing.T) {
 	}
 }
 
-// The last wave has no control. The whole fleet is slow for a while, and as that ends two hosts come back from a tryout to the stable release.
-func TestHostsThatComeBackFromATryoutAreNoControl(t *testing.T) {
+// The last wave has no control. The whole fleet is slow for a while, and as that ends two hosts come back to the stable release.
+func TestHostsThatComeBackFromOtherCodeAreNoControl(t *testing.T) {
+	t.Run("a tryout", func(t *testing.T) { comeBackAfterASlowTime(t, fleet.PinGroupPrefix+fleet.TryoutPrefix+"t1") })
+	t.Run("canaries", func(t *testing.T) { comeBackAfterASlowTime(t, fleet.CanaryPermitGroup(1)) })
+}
+
+func comeBackAfterASlowTime(t *testing.T, group string) {
 	b := newBench(t)
 	stable, next := &api.Release{Id: "old", Rollout: "r1"}, &api.Release{Id: "new", Rollout: "r2"}
 	g := &api.Goal{Service: "web", Epoch: 1, Stable: stable, Traffic: &api.TrafficPolicy{}, Assignments: []*api.Assignment{
-		{Group: fleet.PinGroupPrefix + fleet.TryoutPrefix + "t1", Hosts: fleet.EncodeHosts(roaring.BitmapOf(1, 2)), Release: stable},
+		{Group: group, Hosts: fleet.EncodeHosts(roaring.BitmapOf(1, 2)), Release: stable},
 		{AllHosts: true, Release: next},
 	}}
 	l := b.lead(1, sign(g))
