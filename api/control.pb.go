@@ -1312,6 +1312,8 @@ type GetServiceResponse struct {
 	Head            string           `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
 	HostCount       uint32           `protobuf:"varint,6,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
 	PendingSettings *PendingSettings `protobuf:"bytes,20,opt,name=pending_settings,json=pendingSettings,proto3" json:"pending_settings,omitempty"`
+	// Some stage lacks the newest version of a secret, and is to get it in a rollout of its own. ListServices leaves this out.
+	SecretIsDue bool `protobuf:"varint,11000,opt,name=secret_is_due,json=secretIsDue,proto3" json:"secret_is_due,omitempty"`
 	// Empty for a service that has no stages. The goal's stable and fallback are those of the first stage.
 	Stages []*StageStatus `protobuf:"bytes,170,rep,name=stages,proto3" json:"stages,omitempty"`
 	// The newest 50 bars, oldest first. ListServices leaves them out.
@@ -1451,6 +1453,13 @@ func (x *GetServiceResponse) GetPendingSettings() *PendingSettings {
 		return x.PendingSettings
 	}
 	return nil
+}
+
+func (x *GetServiceResponse) GetSecretIsDue() bool {
+	if x != nil {
+		return x.SecretIsDue
+	}
+	return false
 }
 
 func (x *GetServiceResponse) GetStages() []*StageStatus {
@@ -10629,7 +10638,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11GetServiceRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1f\n" +
 	"\vwith_branch\x18\x02 \x01(\bR\n" +
-	"withBranch\"\xb3\n" +
+	"withBranch\"\xd8\n" +
 	"\n" +
 	"\x12GetServiceResponse\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x127\n" +
@@ -10643,7 +10652,8 @@ const file_control_proto_rawDesc = "" +
 	"\x04head\x18\x05 \x01(\tR\x04head\x12\x1d\n" +
 	"\n" +
 	"host_count\x18\x06 \x01(\rR\thostCount\x12H\n" +
-	"\x10pending_settings\x18\x14 \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\x122\n" +
+	"\x10pending_settings\x18\x14 \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\x12#\n" +
+	"\rsecret_is_due\x18\xf8U \x01(\bR\vsecretIsDue\x122\n" +
 	"\x06stages\x18\xaa\x01 \x03(\v2\x19.fleetwave.v1.StageStatusR\x06stages\x122\n" +
 	"\x06barred\x18\xb4\x01 \x03(\v2\x19.fleetwave.v1.BarredBuildR\x06barred\x12\x14\n" +
 	"\x05bases\x18\a \x03(\tR\x05bases\x120\n" +

@@ -98,7 +98,7 @@ func (a *app) awaitSecrets(ctx context.Context, request *api.StartRolloutRequest
 				view.line("Waiting for rollout %[1]s, of secret %[2]s, to end. To go ahead without that secret, run `fleetwave abort %[1]s`.",
 					running.Id, fleet.NewVersions(running)[0].Name)
 			}
-		case now.GetActiveRollout() != "" || len(now.GetPendingSettings().GetDueSecrets()) == 0 || time.Since(idleSince) > secretStartsWithin:
+		case now.GetActiveRollout() != "" || !now.GetSecretIsDue() || time.Since(idleSince) > secretStartsWithin:
 			return
 		}
 		if !wait.Sleep(ctx, settingsPoll) {
