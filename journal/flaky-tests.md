@@ -132,3 +132,10 @@ never ended, although the warning had gone. The script now looks for 502 as a wh
 
 The check `webhooks-and-a-forge` waited in vain for a revert, which had gone to a pull request. A frozen leader had made one round take 7.8 s, so four tries covered the branch's whole history,
 with exactly the eight pushes that make a branch busy. Two of them were the service's first commit and a revert of Fleetwave's own. Neither counts any more (`TestOnlyPeoplesPushesMakeABranchBusy`).
+
+## Two races that had passed many times
+
+- **`secret-at-gate`, with the race detector.** A `ship` waits for a new secret's rollouts. It took the settings that were pending as the sign that one was to come, and those are only the first stage's.
+  If it looked in the moment between two stages, it went ahead and was refused. The service now says whether any stage is due a secret. The script is the only test of that, and meets the moment only by chance.
+- **`data` in the check of the fleet.** After a power cut a host could never open its disk again. The harness waits for the old loop device to go, and found it by the path of its file. Once the node's mounts are gone, the kernel gives
+  another path, so the wait had always ended at once. If the old file system was still in use, `mount` took it again. A trial with a file held open showed the changed path, and that `losetup` still finds the device by its inode.

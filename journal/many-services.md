@@ -117,3 +117,14 @@ The answer is yes if a ship of 200 MB takes at most 1.05 times as long as on a t
 in which the leader, a rack's power and a region are lost while commits are still arriving.
 
 The earlier run fitted 84 hosts on a machine of five cores, so 60 machines hold 5,040, and eight the fleet to compare with. [five-thousand-hosts](five-thousand-hosts.md) has the answer.
+
+No such run was made. The earlier one fitted 84 hosts on a machine of five cores, so 60 machines would hold 5,040, and eight the fleet to compare with. It needs four things that were set aside with its scenario:
+`servers_apart`, `control_mbit`, `probe_every_s` and a size for each fresh build. Without them the largest fleet that has run is 16 hosts on each of 252 machines.
+
+## An ordinary day on 120,000 hosts, simulated
+
+    GOMEMLIMIT=22GiB bin/fleetwave-lab sim scenarios/corvane-day-whole-fleet.yaml --delta-pieces 16 --out out/whole
+
+That is the first 150 commits of `corvane-day`, with the same share of hosts rebooting and the leader's death. It was played once, with d7075893, and took 50 minutes on two busy cores and 22 GB.
+The median commit took 805 s, the slowest 1% 1,017 s and the slowest 1,021 s, where the floor is 625 s. The three bad commits were reverted within 1,563 s, and no other was held. No counted host ran a bad build, and a commit took 1.37 builds.
+The simulator's checks passed. [The work that was set aside](two-questions-for-many-machines.md#an-ordinary-day-on-120000-hosts-simulated) took 815 and 1,046 s.

@@ -34,3 +34,24 @@ Two causes were found by reading the leader beside those logs. The real leader w
 The two feed each other. Slow steps delay durability, commands pile up behind the goal, and each of those makes the steps slower.
 
 **The simulator charges nothing for the leader's own time,** so it could not show that. At a tenth of the times the leader gets ten times as many events in a second as on the real day, and its processor is no faster.
+
+## The second run
+
+The same file and seed were played with 28f18d5f, which has both mends and the [budget for rounds](hearings.md), on 32 idle cores. So what each gains alone is not known.
+
+| Seconds from merge to healthy | Real | Simulated, by the same program | The simulator is low by |
+|---|--:|--:|--:|
+| Median | 126.5 | 102.5 | **19%** |
+| Slowest 1% | 165.6 | 150.4 | 9% |
+| Slowest sound commit | 168.4 | 153.7 | 9% |
+| Builds for each commit | 1.52 | 1.60 | |
+
+Both held the same 18 commits, which were the bad ones. No counted host ran a bad build, and none of 1.4 million requests failed without an excuse.
+
+**The run was interrupted once the last sound commit had shipped,** to spare the twelve minutes in which it only waits for reverts. The checker's three complaints were about that: the run was cut short, and no controller was asked for the final state.
+It found no late commit. Since the state at the end was not checked, this is not a pass.
+
+The slowest 1% is within the 15% that the simulator is allowed, and the median is not. The simulator was not corrected. Real builds took a second or more beyond their 30, and the leader's time is still free in it.
+Those costs do not shrink with the scenario, so they count ten times as much here as on the day itself. For the same reason ten times 165.6 s is no estimate of that day. Taken as one, it keeps the 30 minutes and misses the target of 1,500 s.
+
+The lab's checker took over two minutes for each of these histories.
