@@ -41,6 +41,34 @@ What differs from single rounds, to be honest about it:
 | The same, with the final share of the builders, and runs on settled canaries (seeds 200, 206, 209 and 210) | 1,637 to 1,814 | 1.35 to 1.39 builds |
 | One control for all rounds of a hearing | not built | It would save 40% of a hearing's builds. A side that fails would no longer be built twice, so one flaky build could hide a fix. |
 
+## A budget
+
+With hearings, rough days took 1.71 to 2.28 builds for each commit, where the limit is 1.7. The traces of the seed 301 showed where. Rounds count as two builds, so the repeats that a builder makes itself are missing.
+
+| Builds begun | Probes | Trees | First rounds | Later rounds, while commits came | Later rounds, after the last merge |
+|---|--:|--:|--:|--:|--:|
+| `rough` | 602 | 186 | 86 | 80 | 68 |
+| `rough-services` | 522 | 338 | 95 | 94 | 134 |
+
+So the guess that hearings alone were the cause was too narrow. Single rounds of held commits took about as much, mostly on builders that had nothing else to do. In `rough` one hearing was begun again and again, took 20 rounds, and
+had its culprit reverted shortly before its author's fix.
+
+The budget (`internal/control/buildqueue/budget.go`) is therefore for all rounds that no train waits for. Each commit adds 1.5 builds, each slow build takes one, and the balance fades.
+It may be overdrawn by half of what the builders run at once, so a quiet branch still gets its hearing. It is kept in the leader's memory, and a new leader begins at zero.
+
+| Once it is spent | Balance fades in | `rough`, seed 302 | `rough-services`, seed 301 |
+|---|--:|---|---|
+| No budget | | 1,103 s, at 1.73 builds or more | 1,148 s, 2.00 builds |
+| One such round at a time in the fleet | 12 builds | 1,117 s, 1.62 builds | About 1.7 builds. Stopped after 9,400 simulated seconds, 3,000 later than it had ended without a budget |
+| The same | 4 builds | 1,117 s, 1.72 builds | Stopped at the last merge, for lack of time |
+| **One at a time for each service** | **12 builds** | As the second row, since it has one service | See [the table of days](rough-days.md#with-a-budget) |
+
+`base` is untouched: 937 s, 1.37 builds, and all five reverted within 1,676 s.
+
+The second row meets the limit, and was refused. A held commit that its author has fixed needs such a round to be freed, and those waited for hours behind other services' culprits, with nearly all builders idle.
+
+**The budget saves a build only if the author's fix comes first.** Otherwise it puts the same rounds off, and a run that ends 45 minutes after its last merge does not count them. So part of the lower figure is work that is still to do.
+
 ## Wrong guesses
 
 - *That a hearing is affordable on any day.* With 3% of bad commits, a culprit has about five later held ones, which makes 13 rounds. The first version took `rough` from 1.68 to 1.97 builds for each commit
@@ -58,3 +86,5 @@ What differs from single rounds, to be honest about it:
 - One for which a builder later names a possible fix needs two more.
 - The margin is thin. A bad commit that is merged just before the revert is due has the rounds begun again, and the slowest revert on the seeds 200 to 211 took 1,814 s.
 - On a rough day most culprits have no hearing, and wait for their authors, as before.
+- A commit that has been fixed first has its rounds with other held commits, which fail. Only then does it get the round that frees it. Once the budget is spent, that can take over an hour.
+  Giving it its own round first would probably save both builds and time. That was not tried.

@@ -151,3 +151,38 @@ Misses are in bold. The older commit reverted two culprits of `rough-services`, 
 - **`corvane-bad-day` is slower than the 355 to 386 s on record,** which are version 0.2.0's, on other seeds and in the old simulator. Whether this pass or an earlier change did that is not known, and its wide spread has not been looked into.
 - **`clustered` and `bad-3` revert nothing.** Their traces were not read. A culprit with more than three later ones on trial has no hearing, which would explain it.
 - The targets of `no-bad` and `bad-day` are 0.4.0's figures on the seeds 101 to 103.
+
+## Against 0.4.0, on the same seeds
+
+Three days had seemed slower than 0.4.0, but on other seeds. So the lab of 046812aa played the seeds 301, 302 and 303, unchanged. It charges too little for a round, which flatters it on the bad days. Cells give the slowest 1% in simulated seconds.
+
+| Day | 0.4.0 | 338bea4b |
+|---|--:|--:|
+| `days/no-bad` | 702; 699; 694 | 709; 745; 709 |
+| `bad-day` | 46; 54; 58 | 59; 56; 50 |
+| `corvane-bad-day` | 437; V302; 424 | 396; 535; 737 |
+
+- **`no-bad` is 1 to 7% slower.** That is the second bake of each commit, which the planner pays on purpose.
+- **`bad-day` differs less between the versions than between the seeds.**
+- **`corvane-bad-day` had not been at 386 s in 0.4.0 either.** That figure was 0.2.0's.
+
+### What holds `corvane-bad-day` up
+
+The stores do. A delta grows with the age of its base, and after a culprit the base is old. About a fifth of the uploads then send over half of the 10 GB, in 0.4.0 too, and take 12 s each while a commit comes every 5.8 s.
+At times only 11 builds were stored in 150 s. In the run of 737 s, the culprits 256 and 262 came during such a backlog. The trees that would show the first reached the stores one by one, newest first, and the culprit's own took 177 s.
+Rounds that had been built then waited up to four minutes for their runs. Such waits also count as build time, so for a while the service was taken to have slow builds, and made probes.
+
+Whether a backlog and a culprit meet is chance. With one rack of four hosts in each region, the same seed gave 433 s. The rules of 0.4.0 with the corrected simulator gave 455 s on that, at 1.83 builds for each commit against 1.65.
+So no change was found that had made the day slower, but the worst seed is worse than 0.4.0's.
+
+Three changes to the line at the stores were tried on the first 330 commits of that smaller fleet, with the seed 303 and 64 pieces. None was taken. One seed cannot tell these figures apart.
+
+| Change | Slowest 1% | Uploads of over half | Builds begun for each commit |
+|---|--:|--:|--:|
+| None | 462 | 45 | 3.48 |
+| A build that would become the base goes first | 493 | 46 | 3.13 |
+| The same, with an interim base after 12 commits in place of 24 | 484 | 45 | 2.86 |
+| Trees that look for a fault go in the order of a bisection | 567 | 42 | 2.50 |
+
+A third to three fifths of those builds were stopped, many within seconds. A failing commit is a suspect as soon as its parent is running, so a fault that takes 20 s to show makes one suspect after another, and each begins all later trees again.
+What remains to try is to build fewer trees while the stores are behind, and to let a builder choose its base after its wait and not before.
