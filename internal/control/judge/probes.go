@@ -15,6 +15,9 @@ import (
 // searchedBesideProbes is how many trees a search takes at once while builders also have probes to make.
 const searchedBesideProbes = 15
 
+// searchedAfterARollout replaces that for a fault which has failed a rollout. It has passed its probe, and no train leaves until it is found.
+const searchedAfterARollout = 63
+
 // probeMembers returns the ids of the commits that a commit's probe adds to its base.
 func probeMembers(c *api.Commit) []string { return append(slices.Clip(c.ProbeWith), c.Id) }
 
@@ -154,6 +157,9 @@ func (w *walk) worthSearching(e *Entry) []*Entry {
 		untested = slices.DeleteFunc(untested, func(other *Entry) bool { return other.probePending || !listed(unproven, other.Commit) })
 	case w.mayBeAnAccident(e):
 		return nil
+	}
+	if e.Status == Barred {
+		return untested[:min(len(untested), searchedAfterARollout)]
 	}
 	return untested[:min(len(untested), searchedBesideProbes)]
 }
