@@ -117,6 +117,19 @@ Nothing is a suspect during an incident, so the commit went back into every tree
 A first commit now stays a suspect through an incident, once a round has compared it with a later tree. The first attempt only let its earlier failure count. The seed then passed and a directed test did not:
 the outage makes every canary doubted, and a failure on doubted hosts is no evidence. So the rule now rests on the round. Six directed cases stalled before it, and pass with it.
 
+## A fault that outlasts its probe
+
+This day has a fifth of the usual times: 120 commits, builds of 60 s and bakes of 8 s. One commit fails after 20 s, so it passes its probe and fails a rollout. Version 0.4.0 had built every tree by then, and only had to run them.
+The planner must build them first, and took 15 at a time, which was two builds for a train of 40 commits. After a failed rollout it now takes up to 63.
+
+| Slowest 1%, simulated, for the seeds 1 to 3 | Seconds | Builds for each commit |
+|---|--:|--:|
+| 0.4.0, in its own simulator | 359; 342; not run | |
+| 15 trees at a time | 488; 488; 439 | 1.77 to 1.92 |
+| **63 at a time** | 429; 401; 409 | 1.88 to 2.01 |
+
+So it is still about one build slower than 0.4.0. Running the probes again for longer would save that build, but theirs are deleted once they have passed.
+
 ## What is left
 
 - `rough-services` keeps every builder busy all the time, and takes about two builds for each commit. Rounds for reverts are a quarter of those, and revert a third of the culprits.
@@ -125,6 +138,7 @@ the outage makes every canary doubted, and a failure on doubted hosts is no evid
 - Commits that fail only together are found one after another, by a search of the line. Three such pairs in 200 commits cost over 2,000 s.
 - A held commit that has been fixed may wait long for the round that frees it, since its rounds with other held commits go first.
 - Three outages within 15 minutes still cost about 2,100 s.
-- With very few builders and many faults, as in [knownbugs/M3](../test/knownbugs/M3), the rounds alone fill the builders.
+- With very few builders and many faults, as in [knownbugs/M3](../test/knownbugs/M3), the rounds alone fill the builders. With four builders and the budget, the slowest commit took 1,585, 2,026, 1,441, 2,052 and 2,039 s on the seeds 0 to 4.
+  The bug's test has the seed 0, so it now has two builders, with which all five take over 5,600 s.
 - A plan costs no more beyond 400 waiting commits. But the judge still walks every waiting commit for each command, and so does the log's encoder. On busy cores one more commit cost the leader
   0.7 ms with 100 waiting, 3.5 ms with 1,000 and 13.5 ms with 5,000.

@@ -19,7 +19,7 @@ fleet:
   controllers: [a, a, b]
   stores: [a, b]
   store_mbit: 25000
-  builders: 4
+  builders: 2
 services:
   - {name: search, size_mb: 1, build_s: 300, start_s: 25, canary: {groups: 3, hosts_per_group: 2}, on_culprit: revert,
      waves_percent: [10, 100], bake_s: 40, deadline_s: 2700, rollback_deadline_s: 600}
