@@ -160,11 +160,11 @@ Three days had seemed slower than 0.4.0, but on other seeds. So the lab of 04681
 |---|--:|--:|
 | `days/no-bad` | 702; 699; 694 | 709; 745; 709 |
 | `bad-day` | 46; 54; 58 | 59; 56; 50 |
-| `corvane-bad-day` | 437; V302; 424 | 396; 535; 737 |
+| `corvane-bad-day` | 437; 628; 424 | 396; 535; 737 |
 
 - **`no-bad` is 1 to 7% slower.** That is the second bake of each commit, which the planner pays on purpose.
 - **`bad-day` differs less between the versions than between the seeds.**
-- **`corvane-bad-day` had not been at 386 s in 0.4.0 either.** That figure was 0.2.0's.
+- **`corvane-bad-day` had not been at 386 s in 0.4.0 either.** That figure was 0.2.0's. The mean of the three seeds was 496 s, against 556 s.
 
 ### What holds `corvane-bad-day` up
 
@@ -172,7 +172,7 @@ The stores do. A delta grows with the age of its base, and after a culprit the b
 At times only 11 builds were stored in 150 s. In the run of 737 s, the culprits 256 and 262 came during such a backlog. The trees that would show the first reached the stores one by one, newest first, and the culprit's own took 177 s.
 Rounds that had been built then waited up to four minutes for their runs. Such waits also count as build time, so for a while the service was taken to have slow builds, and made probes.
 
-Whether a backlog and a culprit meet is chance. With one rack of four hosts in each region, the same seed gave 433 s. The rules of 0.4.0 with the corrected simulator gave 455 s on that, at 1.83 builds for each commit against 1.65.
+Whether a backlog and a culprit meet is chance. With one rack of four hosts in each region, the same seed gave 433 s. The rules of 0.4.0, with the corrected simulator applied to them, gave 455 s on that, at 1.83 builds for each commit against 1.65.
 So no change was found that had made the day slower, but the worst seed is worse than 0.4.0's.
 
 Three changes to the line at the stores were tried on the first 330 commits of that smaller fleet, with the seed 303 and 64 pieces. None was taken. One seed cannot tell these figures apart.
