@@ -186,3 +186,7 @@ Three changes to the line at the stores were tried on the first 330 commits of t
 
 A third to three fifths of those builds were stopped, many within seconds. A failing commit is a suspect as soon as its parent is running, so a fault that takes 20 s to show makes one suspect after another, and each begins all later trees again.
 What remains to try is to build fewer trees while the stores are behind, and to let a builder choose its base after its wait and not before.
+
+## With a budget
+
+These runs have [the budget for rounds](hearings.md#a-budget), at commit f8204864, and the seeds 701, 702 and 703, to which nothing was tuned.
