@@ -38,7 +38,7 @@ Two stories and the first few hundred seeds found these.
 | Seed 931079 | Data "serves" while its reader restarts. So the host seemed only unable to check it, got a turn with no deferral, came up and stopped again. | Data is unchecked only where a reader is. |
 | Real processes, by a model that checked the promises | Two rollbacks waited for each other. The program had its turn on one host, and could not start on withdrawn data. The data chose another host, again and again. | A service chooses among the hosts that the program has room for, and not the other way round. |
 | The same | After `keep`, all replicas left a withdrawn index at once. Data had its readers' bounds only in its last rollout, and `keep` looked at the file. | Without such a rollout it takes the readers' present bounds. That also mends the rollback of data that was shipped before its reader. |
-| The same | A rollback's turns ended without a silent replica, since its shard would keep one. It came back, and broke `min_healthy: 2`. | They end only if the shard keeps all that it must. |
+| The same | A rollback's turns ended without a silent replica, since its shard would keep one. It came back, and broke `min_healthy: 2`. | They end only if the shard keeps all that it must. The first mend still overlooked a host that `ignore_silent` had taken out of the count. |
 | Reading | An index for each shard cannot count a floor for the whole program, so none of its turns was ever taken back. | It has a bound that limits nothing but has turns taken back, and asks the reader. |
 
 The first mend for seed 931079 was a wrong guess: that the two services' reports were out of step. That can happen too, and its rule stayed.

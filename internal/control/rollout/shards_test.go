@@ -382,13 +382,20 @@ func TestABuildThatFailsInOneShardOnlyIsTriedOnAnotherOfItsReplicas(t *testing.T
 }
 
 func TestARollbacksTurnsOutlastASilentReplicaThatItsShardNeeds(t *testing.T) {
+	t.Run("counted", func(t *testing.T) { cutOffInARollback(t, false) })
+	t.Run("out of the count", func(t *testing.T) { cutOffInARollback(t, true) })
+}
+
+func cutOffInARollback(t *testing.T, excluded bool) {
 	r := newShardRig(t, 1, &api.Policy{MinHealthy: map[string]uint32{"shard": 2}})
 	stable, next := r.Svc().Stable(), r.ship("next")
 	r.mustSucceed(next)
 	r.runFor(fleet.ReportLife)
 	r.order(withdraw())
 	r.runUntil("the first replica going back", func() bool { return r.hosts[0].serving.GetId() == stable.Id })
-	r.hosts[1].dead, r.hosts[2].dead = true, true
+	if r.hosts[1].dead, r.hosts[2].dead = true, true; excluded {
+		r.change(&api.ChangeNodeRequest{Hosts: selector("h2,h3"), Action: api.ChangeNodeRequest_ACTION_EXCLUDE, UntilIncluded: true, Confirmed: true})
+	}
 	r.runFor(time.Minute)
 	r.hosts[2].dead = false // It was only cut off.
 	if r.runFor(time.Minute); r.hosts[2].serving.GetId() != next.Release.Id {

@@ -39,7 +39,9 @@ func (t *Term) NextTurnBack(svc *state.Service) Decision {
 	finished := lingering.IsEmpty() && !switching.Intersects(t.Reports.Present()) && t.allAccountedFor(waiting)
 	// Silent hosts go back at once if they return after the turns, so those go on while that could take a shard below min_healthy.
 	spared := func() bool {
-		silent := roaring.AndNot(roaring.And(waiting, svc.CountedOrPinned()), t.Reports.Present())
+		silent := roaring.AndNot(roaring.And(waiting, svc.Members()), t.Reports.Present())
+		// A host that is out of the count may still be serving. But a dead shard that has been excluded must not prolong every rollback.
+		silent.AndNot(t.presence.silent.joinedBy(roaring.And(silent, t.State.Excluded()), began))
 		isNeededBy := func(program *state.Service) bool {
 			r := t.Tracker(program.Name()).replicas
 			r.look(program)
