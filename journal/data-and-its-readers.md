@@ -60,4 +60,5 @@ Canaries come back to the stable release in the same way, and did the same harm 
 - A host that stood in for canaries was given back by the review of the branch, which came after the step that defers such hosts. It stopped its program with no turn (seed 84110085, with sixteen features).
 - Under `min_healthy: 2` of three, a wave and a deferral could each choose a host at the same look. Neither was asked to vouch for the other, so both waited until the deadline. A new leader was enough for that,
   and choosing among the hosts that fit made it common: 2 of 60 seeds. The later host now vouches for the first.
+- In a second rollback, a pinned host's own timer still ran to the first one's last call, so it stopped as its shard's last replica (`--with shards,tryouts,pins --seed 951015`). Other hosts had been mended for that.
 - A build that crashed in one shard only stalled again and again, because the second opinion came from the failed host's region. If that does well, a replica of its shard now tries too.

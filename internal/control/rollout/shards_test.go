@@ -404,3 +404,17 @@ func cutOffInARollback(t *testing.T, excluded bool) {
 	r.hosts[1].dead = false
 	r.runUntil("the others going back", func() bool { return r.serving(stable) == 3 })
 }
+
+func TestAPinnedReplicaMayWaitAsLongAsAnyOtherInASecondRollback(t *testing.T) {
+	r := newShardRig(t, 2, &api.Policy{WavesPercent: []float64{100}})
+	r.mustSucceed(r.ship("second"))
+	r.Must(&api.Command{By: "ann", Kind: &api.Command_Pin{Pin: &api.PinRequest{Hosts: selector("h1")}}})
+	r.mustSucceed(r.ship("third"))
+	r.Must(withdraw())
+	r.Time += time.Minute
+	r.Must(withdraw())
+	pinned, other := fleet.Assign(r.Svc().Goal, r.hosts[0].Node), fleet.Assign(r.Svc().Goal, r.hosts[1].Node)
+	if pinned.LeaveWithinMs == 0 || pinned.LeaveWithinMs != other.LeaveWithinMs {
+		t.Errorf("it may wait for %d ms, and the others for %d", pinned.LeaveWithinMs, other.LeaveWithinMs)
+	}
+}

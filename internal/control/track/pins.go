@@ -103,7 +103,7 @@ func (tr *Track) pinAssignments() (assignments []*api.Assignment) {
 		if t := tr.Turns; TakingTurnsBack(t) && fleet.Hosts(t.Waiting).Intersects(fleet.Hosts(pin.Hosts)) {
 			waiting := fleet.ShallowCopy(all)
 			waiting.Hosts = fleet.EncodeHosts(roaring.And(fleet.Hosts(t.Waiting), fleet.Hosts(pin.Hosts)))
-			waiting.Leaving, waiting.LeaveWithinMs = t.Leaving, t.EndsFleetMs-t.BeganFleetMs
+			waiting.Leaving, waiting.LeaveWithinMs = t.Leaving, tr.lastTurnMs()-t.BeganFleetMs
 			assignments = append(assignments, waiting)
 		}
 		assignments = append(assignments, all)
