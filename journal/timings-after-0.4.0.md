@@ -39,6 +39,33 @@ The seeds were 84101 to 84103. Every run was ok, and no request failed. The lab 
 | The new build | 9.08, 5.93, 8.11 | 6.65, 6.66, 8.03 |
 | Three files changed | 2.38, 2.26, 2.85 | 2.45, 2.30, 2.46 |
 
+## Days of commits
+
+The files are in [timed-days](timed-days). In each turn `slow-day` had 12 cores, while `bad-day` and then `peak-commits` had the other 20. The machine was 26 to 42% busy. Times are seconds from merge to healthy.
+
+| | | 0.4.0 | 28f18d5f |
+|---|---|---|---|
+| `bad-day`, cut to 105 commits, seeds 84311 to 84313 | Median | 33.03, 33.06, 34.45 | 33.22, 33.51, 33.66 |
+| | Slowest 1% | 45.34, 46.97, 45.08 | 47.61, 42.03, 44.68 |
+| | Builds for each commit | | 1.81, 1.64, 1.57 |
+| `slow-day`, cut to 120 commits, seeds 84301 to 84303 | Median | 178.6, 184.4, 169.7 | **268.1, 257.7, 272.0** |
+| | Slowest 1% | 295.6, 250.4, 297.9 | 296.4, 293.0, 294.9 |
+| | Builds for each commit, until the stop | | 2.72, 2.47, 2.62 |
+| | Simulated: median | not finished, 162, 165 | 168, 165, 167, at 277f7684 |
+| | Simulated: slowest 1% | not finished, 239, 245 | 190, 193, 198, with 1.5 builds |
+
+| `peak-commits`, cut to 20 commits, seeds 84321 to 84323 | 0270385c | 28f18d5f |
+|---|---|---|
+| Median | 42.51, 45.13, 43.95 | 32.89, 34.69, 34.05 |
+| Slowest | 53.61, 55.60, 50.68 | 42.42, 43.12, 41.18 |
+
+Every run of `bad-day` and `peak-commits` was ok. Every run held the bad commits and no other, and no request failed.
+
+**No run of `slow-day` has a full verdict.** I stopped each after 455 s, when all its sound commits had shipped and it was waiting for reverts. The checker made three complaints about each, all of them about that stop.
+
+**The median of `slow-day` is 50% slower than in 0.4.0,** in every pair, and the simulator sees none of it. This was found too late to trace. One guess is untested: on real processes a service's first build takes no time, while the simulator gives it the full 60 s.
+The real fleet may then take its first slow builds for hung ones, or plan as if builds were quick. 0.4.0 got the same first build.
+
 ## A fault that outlasts the bake
 
 `slow-day` is the first half of `slow-builds` at a fifth of its times. But in the file that I was given, commit 83 still turned unhealthy after 20 s, while the bake had shrunk from 40 s to 8 s. So canaries pass it.
@@ -51,7 +78,8 @@ I simulated the first 120 commits, to learn how long a real run would take, and 
 | 4 s, with the seed 1 | Median; slowest 1% | 161; 253 | 168; 194 |
 
 The promise scales to 360 s. With 20 s, all 20 hosts ran the bad build in both versions. In the newer code's seed 1, the commits from 65 to 80 took about 300 s, and those from 84 on took 450 to 490 s. I did not look for the cause.
-Real runs of that day would have taken over an hour, so [the file that was timed](timed-days/slow-day.yaml) has 4 s, which is the true fifth. **That choice favours the newer code.**
+Since 0486c486 more trees are searched at once, and its author's simulations give 429, 401 and 409 s. [The rest is an open bug](../test/knownbugs/M3).
+Real runs of that day would have taken over an hour, so [the file that was timed](timed-days/slow-day.yaml) has 4 s, which is the true fifth. **In the simulator, that choice favours the newer code.**
 
 ## Single runs, at 18ee89bc
 
