@@ -19,14 +19,12 @@ A second reader (a model) read 4f4378ec to 9a75fb93, and ran nothing. The other 
 
 ## Open finds from the first tests of tracks, shards and data
 
-Each was made by a model that had not written the feature, unless it says otherwise. None has an expected failure yet.
+Each was made by a model that had not written the feature, unless it says otherwise. The finds about data, tryouts and `after` are mended, with tests: see [data and its readers](data-and-its-readers.md)
+and [the order between services](order-between-services.md). These are left.
 
 | Where | What was seen |
 |---|---|
-| Tryouts | In the author's first run, a sound commit was barred for its traffic just as a bad tryout's hosts came back. Those hosts no longer serve as a control, but that cause is only inferred. |
-| Tryouts with data | Once, under load, a shard had one ready replica for 4 s under `min_healthy: 2`. The turns saw only the tryout's hosts, which is mended. The dip was not reproduced, and no test has both features. |
-| Data | By its author's reading, a hurried rollback may not keep a shard's last replica if the data's hosts differ from its reader's. |
-| Data | If its `hosts` are narrowed below its reader's, nothing warns, and the reader cannot start again after a crash. Two data services with the same files confirm each other. `rollback --to` can name a release whose data has been deleted. |
-| `explore --with restarts,shards --seed 445`, `--with restarts,pins,tryouts --seed 35`, and seed 1062 with data | Each reported a violation while the features were being written, and no longer does. A change of the code changes what a seed plays, so that proves no fix. |
-| `after` | A later service ships ahead of a pinned host of an earlier one, and `where` does not say so. With 500 later services, a rollback's preview holds the leader's lock for 2.2 s. |
+| `explore --with restarts,shards --seed 445`, `--with restarts,pins,tryouts --seed 35`, and seed 1062 with data | Each reported a violation while the features were being written, and no longer does. A change of the code changes what a seed plays, so that proves no fix. The three mixes have since passed 110, 110 and 150 new seeds. |
+| `explore --with shards,tryouts,pins,restarts --seed 952001` | It reports two replicas switching under `per: 1`. The first was drained in the middle of its switch, and its program had exited, so by the product's rule it no longer had a place. The checker lacks that case, and has not been changed. |
+| Shards with data | Nearly every new batch of seeds, or of real runs, has found another way round `min_healthy`. Each is mended, and more may remain. |
 | `run.once` | `explore` found two faults with force pushes only beyond its first hundred seeds. Both are mended, and more may remain. |
