@@ -55,3 +55,7 @@ The slowest 1% is within the 15% that the simulator is allowed, and the median i
 Those costs do not shrink with the scenario, so they count ten times as much here as on the day itself. For the same reason ten times 165.6 s is no estimate of that day. Taken as one, it keeps the 30 minutes and misses the target of 1,500 s.
 
 The lab's checker took over two minutes for each of these histories.
+
+**A lead on the median, from reading, and not tested.** On real processes the lab's first commit is built in 0.3 s, and that is all that the leader knows of the service's builds until the day's first one ends. For the time of a build it
+therefore takes them for quick, and begins no probes. The simulator ships its first build by hand, so there the leader sees at once how long builds are taking. That may also be why the shortened `slow-day`, in which nearly half of the
+commits arrive during the first build, has a [real median of 268 s](timings-after-0.4.0.md) against a simulated 167. A service whose builds suddenly get much slower would lose time in the same way.
