@@ -93,6 +93,9 @@ class Record:
         self.rollouts: dict[str, Event] = {}
         for e in self.of["rollout"]:
             known = self.rollouts.setdefault(e["rollout"]["id"], e["rollout"] | {"shown": e["t"]})
+            if known["shown"] == e["t"] and known.get("orderedBy") == "unknown":  # It was accepted, unseen, before the logs were lost.
+                lost = max(loss["t"] for loss in self.of["loss"] if loss["t"] < e["t"])
+                known["accepted"] = {"wallUnixMs": int((lost + self.stack["wall"]) * 1000)}
             if "ending" in e["rollout"] and "ending" not in known or "ending" in known and "ending_shown" not in known:
                 known |= e["rollout"] | {"ending_shown": e["t"], "accepted": known["accepted"]}
             if "withdrawal" in e["rollout"]:
