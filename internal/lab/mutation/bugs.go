@@ -137,7 +137,7 @@ var Bugs = []Bug{
 	{
 		Name: "an-answer-is-contact", Promise: "P8", What: "a host that is answered, and permitted nothing, stays down",
 		Edits: []Edit{{"internal/host/reconcile/permit.go", "\tif usable {\n", "\tif true {\n"}},
-		Check: []string{"explore", "--seeds", "200"},
+		Check: []string{"explore", "--seeds", "2000"}, // It shows in one seed of several hundred.
 	},
 	{
 		Name: "fix-never-ships", Promise: "P9", What: "after a bad commit the train takes no later one",
@@ -148,7 +148,7 @@ var Bugs = []Bug{
 	{
 		Name: "revert-twice", Promise: "P9", What: "a builder pushes a revert without looking for one on the branch",
 		Edits: []Edit{{"internal/builder/revert.go", "if slices.Contains(c.Reverts, id) {", "if false && slices.Contains(c.Reverts, id) {"}},
-		Check: []string{"explore", "--with", "reverts", "--seeds", "40"},
+		Check: []string{"explore", "--with", "reverts", "--seeds", "600"}, // It shows in about one seed of 75.
 	},
 	{
 		Name: "revert-without-a-trial", Promise: "P9", What: "a commit that is only the likely culprit is reverted",
@@ -185,12 +185,12 @@ var Bugs = []Bug{
 		Check: []string{"explore", "--with", "reverts,canaries", "--seeds", "40"},
 	},
 	{
-		Name: "keep-the-sides", Promise: "P5", What: "each round gives the suspect the hosts that it has failed on, so one sick host can convict",
+		Name: "keep-the-sides", Promise: "P9", What: "each round gives the suspect the hosts that it has failed on, so one sick host can convict",
 		Edits: []Edit{
 			{"internal/control/train/trials.go", "sides[len(sides)-1-i].Hosts", "sides[i].Hosts"},
 			{"internal/control/judge/verdict.go", "oneHost := t.OnHosts && len(t.LostOn) < 2", "oneHost := false"},
 		},
-		Check: []string{"explore", "--with", "canaries", "--seeds", "40"},
+		Check: []string{"explore", "--with", "canaries,reverts", "--seeds", "600"},
 	},
 	{
 		Name: "convict-on-one-round", Promise: "P9", What: "the first round of a trial is enough for a conviction",

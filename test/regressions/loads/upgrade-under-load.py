@@ -1,13 +1,13 @@
-"""Upgrades a fleet of the last release by the changelog's steps, rotates its keys and replaces a controller, while clients write and an operator ships.
+"""Upgrades a fleet of the last release by the changelog's steps, through to `upgrade --finish`, rotates its keys and replaces a controller, while clients write and an operator ships.
 Checks that every confirmed write is there, that no ending changes, and that hosts serve what has succeeded."""
 import contextlib, os, sys, threading, time
 
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), '..'))
 from harness.operations import (
-    ADDRESSES, CONTROLLERS, RELAYS, STORES, add_controller, build, healthy, history, leader, ledger, released_fleet, rotate_and_retire, served, service, ship,
-    start, stop, upgrade_agents, use,
+    ADDRESSES, CONTROLLERS, RELAYS, STORES, add_controller, build, commands, healthy, history, leader, ledger, released_fleet, rotate_and_retire, served,
+    service, ship, start, stop, upgrade_agents, use,
 )
-from harness.rig import BINARY, NotStaged, apply, fw, get, main, show
+from harness.rig import BINARY, RELEASED, NotStaged, apply, fw, get, main, must_fw, need, processes, show, until
 
 
 def scenario():
@@ -49,7 +49,12 @@ def scenario():
         t.start()
     for node in CONTROLLERS + STORES + RELAYS:
         stop(node), start(node), healthy(node), time.sleep(4)
-    use(BINARY), upgrade_agents(), time.sleep(8), rotate_and_retire(), time.sleep(5)
+    use(BINARY), upgrade_agents(), time.sleep(8), must_fw('keys', 'recovery', 'recovery.key')
+    for node in commands.keys() - {*CONTROLLERS, *STORES, *RELAYS}:  # Builders and hosts get the package.
+        stop(node), start(node), healthy(node)
+    need(until(lambda: fw('upgrade', '--finish')[0] == 0, 90, every=2), fw('upgrade', '--finish')[1])
+    wrong += [('an old supervisor', args) for pid, args in processes('serve').items() if os.path.samefile(f'/proc/{pid}/exe', RELEASED)]
+    rotate_and_retire(), time.sleep(5)
     add_controller('c6', '127.74.3.1'), time.sleep(4), show('controllers', 'promote', 'c6', '--replacing', leader())
     time.sleep(5), show('rollback', 'fleetwave-agent', '--reason', 'test'), time.sleep(15)
     over.set()
