@@ -9,6 +9,8 @@ from harness.operations import (
 )
 from harness.rig import BINARY, RELEASED, NotStaged, apply, fw, get, main, must_fw, need, processes, show, until
 
+NEWER_FIELDS = {'all_count', 'lost_hosts'}  # of an ending, which the last release's command line cannot show
+
 
 def scenario():
     released_fleet()
@@ -41,8 +43,10 @@ def scenario():
                 with contextlib.suppress(NotStaged):
                     for r in history(name):
                         ending = {field: value for field, value in r.get('ending', {}).items() if value != []}  # the last release lacks some lists.
-                        if ending and endings.setdefault(r['id'], ending) != ending:
-                            wrong.append(('ending', endings[r['id']], ending))
+                        if ending and (first := endings.setdefault(r['id'], ending)) != ending:
+                            if first != {field: value for field, value in ending.items() if field not in NEWER_FIELDS}:
+                                wrong.append(('ending', first, ending))
+                            endings[r['id']] = ending
 
     threads = [threading.Thread(target=client, args=(a,), daemon=True) for a in ADDRESSES] + [threading.Thread(target=operate, daemon=True)]
     for t in threads:
