@@ -188,6 +188,7 @@ var Bugs = []Bug{
 		Name: "keep-the-sides", Promise: "P9", What: "each round gives the suspect the hosts that it has failed on, so one sick host can convict",
 		Edits: []Edit{
 			{"internal/control/train/trials.go", "sides[len(sides)-1-i].Hosts", "sides[i].Hosts"},
+			{"internal/control/train/trials.go", "job.Trial.LostInARow == 1 && isOwn(job.Round)", "isOwn(job.Round)"},
 			{"internal/control/judge/verdict.go", "oneHost := t.OnHosts && len(t.LostOn) < 2", "oneHost := false"},
 		},
 		Check: []string{"explore", "--with", "canaries,reverts", "--seeds", "600"},
