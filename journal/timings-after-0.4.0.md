@@ -2,10 +2,10 @@
 
 **The question.** Is the code that follows 0.4.0 faster than 0.4.0 (046812aa) and than the first version (0270385c), and which of its targets does it meet? I am a model, and wrote none of that code.
 
-**The method.** All real runs had a virtual AMD EPYC with 32 cores and 128 GiB that ran nothing else, and `--data /dev/shm`. There were three series, each on a new machine. Each version used its own lab, and the versions ran in turn on the same new seeds.
-No run warmed up. Instead 60 to 100 GB of the memory were written once beforehand, since [untouched memory is slow](pinned-builds.md#why-frozen-builds-were-slow-on-fresh-bytes) there. Nothing was tuned or repeated, and every run is below, in order.
+**The method.** All real runs had a virtual AMD EPYC with 32 cores and 128 GiB that ran nothing else, and `--data /dev/shm`. There were four series, each on a new machine. Each version used its own lab, and the versions ran in turn on the same new seeds.
+No run warmed up. Instead 60 to 100 GB of the memory were written once beforehand, since [untouched memory is slow](pinned-builds.md#why-frozen-builds-were-slow-on-fresh-bytes) there. Nothing was tuned, and every run is below, in order.
 
-The whole machine could be had for 105 minutes. That is why the days are cut, and why the second series has single runs.
+The whole machine could be had for under two hours. That is why the days are cut, and why the second series has single runs.
 
 ## Moving bytes
 
@@ -30,7 +30,18 @@ The seeds were 84101 to 84103. Every run was ok, and no request failed. The lab 
 
 - **`nine-regions` stages 1% later than in 0.4.0,** in all three pairs. [An earlier series](pinned-builds.md#in-turn-with-040) had 3%, so it is probably real. The whole ship takes as long as it did.
 - The first version's two slow runs were not looked into. It came last in each turn, with the busiest cores.
-- Both labs' shippers still ordered the rollout during the upload. Since 56052a78 the lab orders after it, as the command does. These scenarios were not timed again after that, and `seconds` may have moved.
+- Both labs' shippers still ordered the rollout during the upload. Since 56052a78 the lab orders after it, as the command does. So the last series timed the two fast scenarios again, with the seeds 84401 to 84403. `nine-regions` was not repeated.
+
+| Every run was ok | | 0.4.0 | 87ddf522 |
+|---|---|---|---|
+| `fast-relink` | `staged_s` | 4.74, 4.73, 5.03 | 3.34, 3.40, 3.33 |
+| | `seconds` | 6.02, 5.99, 6.31 | 4.28, 4.03, 4.17 |
+| | `cpu_s_per_gb`; an agent's | 5.13, 5.05, 5.34 | 3.38, 3.36, 3.43; 1.62, 1.60, 1.63 |
+| `fast-links` | `staged_s` | 8.98, 9.08, 10.30 | 8.55, 8.41, 9.61 |
+| | `seconds` | 10.28, 10.36, 11.51 | 9.40, 9.21, 10.27 |
+| | `cpu_s_per_gb`; an agent's | 7.86, 7.90, 7.97 | 6.16, 6.28, 6.48; 3.19, 3.15, 3.32 |
+
+The manual and the table of targets below have these later figures.
 
 `many-files` is from the second series, with the seeds 84201 to 84203. During that series' first pair of turns the machine's processors waited 318 s in all for their host, and during the other two 28 s.
 
@@ -126,13 +137,13 @@ So data was shipped a little less often than every 20 s.
 
 | Bytes | Target | Measured | When |
 |---|--:|--:|---|
-| `fast-relink`: time and processor time, over 0.4.0's | 0.5; 0.5 | **0.68; 0.67** | Here |
-| `fast-links`: over the floor; processor time over 0.4.0's | 1.2; 0.6 | **1.29; 0.81** | Here |
+| `fast-relink`: time and processor time, over 0.4.0's | 0.5; 0.5 | **0.69; 0.66** | Here |
+| `fast-links`: over the floor; processor time over 0.4.0's | 1.2; 0.6 | **1.34; 0.79** | Here |
 | `nine-regions`: the same | 1.12; 0.7 | **1.20; 0.78** | Here |
-| An agent's CPU s/GB: a relink; fresh bytes | 1.0; 2.3 | **1.60; 3.19** | Here |
+| An agent's CPU s/GB: a relink; fresh bytes | 1.0; 2.3 | **1.62; 3.19** | Here |
 | From a permit to the start of 10 GB | 0.1 s | **Not measured.** Verifying a pinned 1 GB takes 2 ms | [Earlier](pinned-builds.md#getting-the-pages), in a benchmark of the package |
 | `host_written_copies` in `heavy-day` | 0.3 | **0.97** | Here, once |
-| No scenario is slower | | **`nine-regions` is, by 1%.** `many-files` is level. `stragglers` was not run, nor `heavy-day` with 0.4.0 | Here |
+| No scenario is slower | | **`nine-regions` is, by 1%, and the median of `slow-day` by 50%.** `many-files` is level. `stragglers` was not run, nor `heavy-day` with 0.4.0 | Here |
 | A real program of 1 GB or more | | **Not measured** here | |
 
 | Faults: the median and the slowest 1%, over no fault | Target | Measured | When |
