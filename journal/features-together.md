@@ -19,7 +19,7 @@ Every record is also judged with each of 33 lies added, and a rule that is told 
 ## The runs
 
 All ran on eight cores of a machine that other work kept at a load of 75 to 240, with up to twelve fleets at once. A fleet has two storms, one of them with a restore, unless the table says otherwise.
-*Data* means `--only ship_leaf ship_model ship_index drain pin`. No seed was played twice. The check was still changing until 28f18d5f, so earlier seeds now choose other things.
+*Data* means `--only ship_leaf ship_model ship_index drain pin`. No seed was played twice. What is played was still changing until 28f18d5f, so earlier seeds now choose other things.
 
 | Product | Seeds | Result as first reported | Cause |
 |---|---|---|---|
@@ -32,6 +32,14 @@ All ran on eight cores of a machine that other work kept at a load of 75 to 240,
 | ec3fb685 | 91 to 95 | **Three failed.** | 93: **`keep` again.** 91: error 4. 94: error 5. |
 | ec3fb685 | 101 to 105 | **Two failed.** | 103: **the stuck rollback again.** 104: error 5. |
 | 277f7684 | 111, 113, 115, 117, 119, data, with one storm | **115 failed.** | **The replica that returned.** |
+| 28f18d5f | 201 to 206; 211 to 213, data | Passed. | |
+| 31e606cf | 221 to 223; 231 to 233, with `--only roll_back pin try_out hold hotfix drain restart` | Passed. | |
+| 31e606cf | 242, 243, 244, 247, data | Passed. | |
+| 51bff143 | 301 to 305 | **303 failed.** | Error 6. |
+| a6a547f7, after the last fix | 401 to 408; 411 to 414, data | **Three failed.** | 406: **the open bug [X5](../test/knownbugs/X5),** and error 7. 412 and 413: error 7. |
+
+Those are 83 fleets, with 153 storms, 78 restores, 2,298 faults, 4,229 rollouts, 3,814 confirmed orders and 1.4 million requests. Of the requests, 125,000 failed where the judge excuses that: on hosts that had no power, were drained, or had been given a bad build or bad data.
+After each error of the judge was mended, the kept records were judged again. Of the last twelve, only 406 then fails.
 
 ## What it found in the product
 
@@ -43,6 +51,10 @@ No run lost a confirmed write, ran a migration twice, started a barred build, or
   Ten scripted tries did not show it. They tested two wrong guesses: that a host starts no program on data which has been rolled back, and that a host whose turn was taken back stays deferred. The check now saves a backup of a fleet that does not settle.
   It has been mended since, with a test in virtual time.
 - **The replica that returned.** A shard with one drained host kept another on an index that had been rolled back. That host's agent was cut off for 14 s, the turns ended without it, and on its return it restarted at once. That left one replica of the two that must stay.
+  The first fix, 31e606cf, passed four fleets, and was not enough. A script showed that: only one host has the candidate, another of its shard is drained, and after the rollback the first is cut off for 18 s.
+  `ignore_silent` took it out of the count, and the turns ended. That script fails with 28f18d5f and 31e606cf, and passes with 51bff143. An earlier one, in which two hosts waited, passed even before any fix.
+  The scripts of this and of the first find both pass with a6a547f7.
+- **A sound build was barred, which is still open.** One rack lost its power three times during one rollout, and its two hosts were two of the three that counted. That is X5, which the manual lists as a limit.
 - **Two messages.** In a freeze of the fleet, refusals advised a `thaw` that is refused. After a restore, `ship` said in one sentence that its rollout is unknown and that it goes on.
 
 ## The check's own errors
@@ -53,6 +65,9 @@ No run lost a confirmed write, ran a migration twice, started a barred build, or
 4. On the busy machine a power cut took 2 s to carry out, and was excused for 1 s. It is now excused until the power is back and the host has served.
 5. A restore brought back a hold whose `free` it had lost, as the manual says it will, and the calm did not free it again. It did so only if `where` said `held`, and that answer was not recorded.
    The likely cause is a connection from before the restore, which gives no answer, but that is unproved. The calm now records the answer, and frees every commit that was ever held.
+6. Error 1 again, for a rollout that was accepted a second before the logs were lost, and was first seen as `keep` recorded it. The judge now dates it at the loss.
+7. A rollout succeeded just before the logs were lost, and the check did not see that. The judge took `keep`'s record of it, which has no counts and a new time, for the first. In each case the leader's log has the success,
+   and in 413 it has it 0.2 s before the frontend started. The counts of such a success are not judged, and nor is the time at which later services followed it.
 
 ## Changes to other checkers, read a second time
 

@@ -131,7 +131,7 @@ class Record:
 
     def is_adopted(self, r: Event) -> bool:
         """Whether it was first shown as `keep` has recorded it, without its counts and its times."""
-        return any(e["t"] < r["ending_shown"] for e in self.of["keeping"]) and not r.get("waves")
+        return any(e["t"] < r["ending_shown"] for e in self.of["keeping"]) and (r.get("orderedBy") == "unknown" or not r.get("waves"))
 
     def lost_at(self, since: float, t: float) -> float:
         """Returns when a restore gave up what was decided between these times, or infinity."""
