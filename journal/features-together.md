@@ -33,7 +33,7 @@ All ran on eight cores of a machine that other work kept at a load of 75 to 240,
 | ec3fb685 | 101 to 105 | **Two failed.** | 103: **the stuck rollback again.** 104: error 5. |
 | 277f7684 | 111, 113, 115, 117, 119, data, with one storm | **115 failed.** | **The replica that returned.** |
 | 28f18d5f | 201 to 206; 211 to 213, data | Passed. | |
-| 31e606cf | 221 to 223; 231 to 233, with `--only roll_back pin try_out hold hotfix drain restart` | Passed. | |
+| 28f18d5f | 221 to 223; 231 to 233, with `--only roll_back pin try_out hold hotfix drain restart` | Passed. | |
 | 31e606cf | 242, 243, 244, 247, data | Passed. | |
 | 51bff143 | 301 to 305 | **303 failed.** | Error 6. |
 | a6a547f7, after the last fix | 401 to 408; 411 to 414, data | **Three failed.** | 406: **the open bug [X5](../test/knownbugs/X5),** and error 7. 412 and 413: error 7. |
