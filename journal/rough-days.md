@@ -189,4 +189,31 @@ What remains to try is to build fewer trees while the stores are behind, and to 
 
 ## With a budget
 
-These runs have [the budget for rounds](hearings.md#a-budget), at commit f8204864, and the seeds 701, 702 and 703, to which nothing was tuned.
+These runs have [the budget for rounds](hearings.md#a-budget), at commit f8204864, and the seeds 701, 702 and 703, to which nothing was tuned. Times are simulated seconds, and misses are in bold.
+A dash is a run that had not ended in time, on busy cores. The last three targets are 0.4.0's worst, on the seeds 301 to 303. One later change, to the search after a failed rollout, is not in these runs, in which no counted host ran a bad build.
+
+| Day | Target | Median | Slowest 1% | Slowest sound commit | Builds for each commit | Culprits reverted, and the slowest |
+|---|--:|--:|--:|--:|--:|--:|
+| `corvane-rough-hour` | 1,500 | 980; 909; 934 | 1,156; 1,122; 1,291 | 1,196; 1,154; 1,339 | 1.58; 1.60; 1.62 | 0 of 54 |
+| `days/rough` | 1,500 | 960; 865; 927 | 1,227; 1,100; 1,278 | 1,255; 1,132; 1,326 | 1.57; 1.59; 1.62 | 0 of 54 |
+| `days/rough-steady` | 1,300 | 830; 805; 873 | 1,039; 1,011; 1,062 | 1,066; 1,024; 1,103 | 1.51; 1.58; 1.55 | 0 of 54 |
+| `days/rough-services` | 1,500 | 731; 687; 766 | 1,173; 1,222; 1,186 | 1,396; 1,434; 1,249 | **1.83**; **1.97**; **2.10** | 18 of 78, 9,273 |
+| `corvane-day` | 1,100 | 779; 746; 772 | 1,019; 1,024; 1,066 | 1,033; 1,067; 1,071 | 1.40; 1.39; 1.45 | 27 of 27, 2,407 |
+| `slow-builds` | 1,000 | 742; 724; 758 | 970; 966; 967 | 1,005; 984; 985 | 1.36; 1.35; 1.36 | 27 of 27, 1,791 |
+| `days/base` | reverts in 1,800 | 732; 756; 816 | 955; 975; 975 | 970; 985; 983 | 1.36; 1.37; 1.36 | 15 of 15, **1,810** |
+| `days/clustered` | 1,200 | 672; 707; 726 | 967; 964; 978 | 988; 979; 981 | 1.41; 1.42; 1.40 | 0 of 15 |
+| `days/bad-3` | 1,200 | 677; 669; 703 | 991; 985; 956 | 1,008; 1,000; 975 | 1.67; 1.67; 1.60 | 0 of 27 |
+| `days/builders-20` | 1,400 | 900; 909; 916 | 1,114; 1,096; 1,100 | 1,121; 1,102; 1,117 | 1.17; 1.22; 1.13 | 3 of 15, 2,890 |
+| `days/no-bad` | 702 | 620; 625; 620 | **711**; 702; **718** | 718; 713; 727 | 1.08; 1.11; 1.10 |  |
+| `bad-day` | 58 | 33; 33; 33 | 55; 44; 46 | 56; 46; 49 | 1.49; 1.33; 1.43 | 0 of 18 |
+| `corvane-bad-day` | 628 | -; -; - | -; -; - | -; -; - | -; -; - |  |
+
+In no run that ended was a sound commit held, reverted or overtaken, and no check failed.
+
+- **The headline has a baseline.** The rules of 0.4.0, with the corrected simulator applied to a checkout of it, played `corvane-rough-hour` on the seed 701. The median was 4,362 s and the slowest 1% 5,835 s, at 2.90 builds for each commit. 487 of 582 sound commits took over 30 minutes.
+- **The budget has a price.** `rough` and `corvane-rough-hour` revert no culprit within their runs, where they had reverted 8 of 54. Two runs of `rough-services` went on for over 90 minutes after the last merge, probably waiting for fixed commits to return.
+- **`rough-services` still misses 1.7 builds,** since each of eight services may have a round at any time.
+- **The worst seed of the rough hour is slower than before,** at 1,291 s against 1,166 s. The seeds differ, and the older code was not run on these, so it is not known whether a change did that. On the seed 302, `rough` went from 1,103 to 1,117 s.
+- **On real processes, `slow-day` has a median of 268 s, against 0.4.0's 179 s.** The cause was not looked for.
+
+A first start of the six longest runs was lost when they were paused, and left no figures.
