@@ -190,7 +190,7 @@ What remains to try is to build fewer trees while the stores are behind, and to 
 ## With a budget
 
 These runs have [the budget for rounds](hearings.md#a-budget), at commit f8204864, and the seeds 701, 702 and 703, to which nothing was tuned. Times are simulated seconds, and misses are in bold.
-A dash is a run that had not ended in time, on busy cores. The last three targets are 0.4.0's worst, on the seeds 301 to 303. One later change, to the search after a failed rollout, is not in these runs, in which no counted host ran a bad build.
+The last three targets are 0.4.0's worst, on the seeds 301 to 303. One later change, to the search after a failed rollout, is not in these runs, in which no counted host ran a bad build.
 
 | Day | Target | Median | Slowest 1% | Slowest sound commit | Builds for each commit | Culprits reverted, and the slowest |
 |---|--:|--:|--:|--:|--:|--:|
@@ -206,7 +206,7 @@ A dash is a run that had not ended in time, on busy cores. The last three target
 | `days/builders-20` | 1,400 | 900; 909; 916 | 1,114; 1,096; 1,100 | 1,121; 1,102; 1,117 | 1.17; 1.22; 1.13 | 3 of 15, 2,890 |
 | `days/no-bad` | 702 | 620; 625; 620 | **711**; 702; **718** | 718; 713; 727 | 1.08; 1.11; 1.10 |  |
 | `bad-day` | 58 | 33; 33; 33 | 55; 44; 46 | 56; 46; 49 | 1.49; 1.33; 1.43 | 0 of 18 |
-| `corvane-bad-day` | 628 | -; -; - | -; -; - | -; -; - | -; -; - |  |
+| `corvane-bad-day` | 628 | 254; 236; 248 | 458; 340; 477 | 475; 350; 499 | **2.16**; 1.30; **1.75** | 0 of 27 |
 
 In no run that ended was a sound commit held, reverted or overtaken, and no check failed.
 
