@@ -77,7 +77,7 @@ func (Read_Reload) EnumDescriptor() ([]byte, []int) {
 	return file_data_proto_rawDescGZIP(), []int{0, 0}
 }
 
-// Data that a program reads. The program finds it in $DATA_NAME, a symbolic link whose target is the id of the data's build.
+// Data that a program reads. The program finds it in $DATA_NAME, a symbolic link whose target begins with the id of the data's build.
 type Read struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The data service. With by, it is the family, and each host reads the member for its own value of that label.

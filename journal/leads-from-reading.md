@@ -28,9 +28,3 @@ and [the order between services](order-between-services.md). These are left.
 | `explore --with shards,tryouts,pins,restarts --seed 952001` | It reports two replicas switching under `per: 1`. The first was drained in the middle of its switch, and its program had exited, so by the product's rule it no longer had a place. The checker lacks that case, and has not been changed. |
 | Shards with data | Nearly every new batch of seeds, or of real runs, has found another way round `min_healthy`. Each is mended, and more may remain. |
 | `run.once` | `explore` found two faults with force pushes only beyond its first hundred seeds. Both are mended, and more may remain. |
-
-## Three stalls of `explore` with all features mixed
-
-With every feature but `order`, `data` and `teams`, the seeds 84510018, 84510072 and 84510122 of 150 ended with a commit that never shipped. The first and the last do so with d7075893 too.
-In each, the model's operator tried to apply a sound file at the end, and was refused, because the service's home was data and the file did not say so. It does not read that refusal.
-In the first and the last an earlier, bad file so stayed in force, and every canary run failed. That is taken to be the model's fault, but it has not been mended, and why the home had become data was not traced.
