@@ -63,7 +63,9 @@ A second model read the changes to these checkers, to the scripts and to the pla
 
 This ran after the product's last change.
 
-- **Three seeds have no known cause,** and are the open bug LC9. In 84530022 the train replaces a hotfix with a build that lacks its change. In the days 84520021 and 84520126, a setting and a secret do not roll out.
+- **Three seeds were first listed as an open bug, LC9. A second reader of their traces, also a model, found the checker wrong in each.** The checker has not been changed, so they still report violations.
+  In 84530022 the train was said to replace a hotfix. But that build never had a rollout as a hotfix: an operator shipped it by hand minutes later, and the train may replace such a build.
+  In the days 84520021 and 84520126 a setting and a secret did not roll out. Every counted host was drained, and `status` asked for `hosts undrain`.
 - **84510018, 84510072 and 84510122 are the model operator's fault.** They looked at first like a stall of the planner. With `shards` the home is data, so once the operator has stated a read-only one, each of its files is rightly refused, and a bad setting is never repaired.
   All three pass with [this patch](explore-repairs-a-refused-file.patch), which is not applied because it may move CI's seeds. That mix also tests fewer changes of settings than it seems to.
 
