@@ -53,7 +53,9 @@ The deadlock needs three replicas, equal hosts and a program that begins with an
 **The commit that was barred.** `TestHostsThatComeBackFromOtherCodeAreNoControl` slows 18 hosts for six reports, and then brings two back from a tryout. Without the mend the verdict has a control, which is what bars.
 That shows that the cause suffices. The real run's figures are lost, so it cannot show that there was no other.
 
-Canaries come back to the stable release in the same way, and did the same harm in that test. They are often a last wave's only control, so they are not left out for good, but for 30 s after a switch.
+Canaries come back to the stable release in the same way, and did the same harm in that test. They are often a last wave's only control, so they were left out only for 30 s after a switch.
+**That was taken back.** It also left out canaries that had come back before the rollout began, so a bad build that was shipped just then was not barred, and `TestACommitWhoseRequestsFailIsCaughtOnTheCanaries` failed.
+To leave out only those that come back during the wave is untried. The fault is open as [LD2](../test/knownbugs/LD2).
 
 ## Also found
 

@@ -10,29 +10,6 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet/traffic"
 )
 
-// lateControlWait is how long a canary that has come back from a run is no control for a wave. It has missed whatever has just slowed the
-// wave's hosts, and would seem to have been spared. By then their scores have recovered, or the rollout has ended without a bar.
-const lateControlWait = 30 * time.Second
-
-// A canaryPast has the rollout that a canary last served, and when it may be a wave's control.
-type canaryPast struct {
-	served       string
-	controlsFrom time.Duration
-}
-
-// noteCanary reports whether the host is a canary that has changed its release within lateControlWait.
-func (p *part) noteCanary(now time.Duration, serves string) bool {
-	switch {
-	case p.canary == nil && !fleet.IsCanaryGroup(p.sentAssignment.GetGroup()):
-		return false
-	case p.canary == nil:
-		p.canary = &canaryPast{served: serves}
-	case p.canary.served != serves:
-		*p.canary = canaryPast{serves, now + lateControlWait}
-	}
-	return now < p.canary.controlsFrom
-}
-
 // A hostScore is one host's part in the comparison of one candidate. It lasts as long as the host's connection does, and
 // the release that it serves.
 type hostScore struct {
@@ -56,20 +33,12 @@ func comparedCandidates(goal *api.Goal) (rollouts []string) {
 // isControl reports whether a candidate is compared with a release. It is with the stable one of its stage. A canary run or a tryout
 // is also compared with whatever is being rolled out, because on a busy train that may leave no host on the stable release.
 func isControl(goal *api.Goal, candidate, release string) bool {
-	own := assignmentOf(goal, candidate)
-	stable, _ := fleet.Good(goal, own)
-	rollsOut := func(a *api.Assignment) bool { return !runsBeside(a) && a.Release.GetId() == release }
-	movedOn := fleet.IsTryoutGroup(own.Group) && release == goal.Stable.GetId() // Its own hosts' stable release stays.
-	return release == stable.GetId() || movedOn || runsBeside(own) && slices.ContainsFunc(goal.Assignments, rollsOut)
-}
-
-func assignmentOf(goal *api.Goal, candidate string) *api.Assignment {
-	return goal.Assignments[slices.IndexFunc(goal.Assignments, func(a *api.Assignment) bool { return a.Release.GetRollout() == candidate })]
-}
-
-// runsBeside reports whether an assignment is outside the service's waves.
-func runsBeside(a *api.Assignment) bool {
-	return fleet.IsCanaryGroup(a.Group) || fleet.IsTryoutGroup(a.Group)
+	i := slices.IndexFunc(goal.Assignments, func(a *api.Assignment) bool { return a.Release.GetRollout() == candidate })
+	stable, _ := fleet.Good(goal, goal.Assignments[i])
+	beside := func(a *api.Assignment) bool { return fleet.IsCanaryGroup(a.Group) || fleet.IsTryoutGroup(a.Group) }
+	rollsOut := func(a *api.Assignment) bool { return !beside(a) && a.Release.GetId() == release }
+	movedOn := fleet.IsTryoutGroup(goal.Assignments[i].Group) && release == goal.Stable.GetId() // Its own hosts' stable release stays.
+	return release == stable.GetId() || movedOn || beside(goal.Assignments[i]) && slices.ContainsFunc(goal.Assignments, rollsOut)
 }
 
 func (r *Relay) takeTraffic(now time.Duration, h *Host, reports []*api.HostTraffic) error {
@@ -93,10 +62,8 @@ func (p *part) score(now time.Duration, t *api.HostTraffic) {
 	goal, earlier := p.service.goal, p.scores
 	p.scores = nil
 	inTryout := fleet.IsTryoutGroup(p.sentAssignment.GetGroup())
-	isLateCanary := p.noteCanary(now, t.Rollout)
 	for _, candidate := range p.service.candidates {
-		isLate := isLateCanary && !runsBeside(assignmentOf(goal, candidate))
-		if t.Rollout != candidate && (inTryout || isLate || !isControl(goal, candidate, t.Release)) {
+		if t.Rollout != candidate && (inTryout || !isControl(goal, candidate, t.Release)) {
 			continue
 		}
 		i := slices.IndexFunc(earlier, func(s hostScore) bool { return s.candidate == candidate && s.serves == t.Rollout })

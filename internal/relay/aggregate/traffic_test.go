@@ -69,9 +69,8 @@ func TestACanaryRunIsComparedWithTheReleaseThatIsBeingRolledOut(t *testing.T) {
 }
 
 // The last wave has no control. The whole fleet is slow for a while, and as that ends two hosts come back to the stable release.
-func TestHostsThatComeBackFromOtherCodeAreNoControl(t *testing.T) {
-	t.Run("a tryout", func(t *testing.T) { comeBackAfterASlowTime(t, fleet.PinGroupPrefix+fleet.TryoutPrefix+"t1") })
-	t.Run("canaries", func(t *testing.T) { comeBackAfterASlowTime(t, fleet.CanaryPermitGroup(1)) })
+func TestHostsThatComeBackFromATryoutAreNoControl(t *testing.T) {
+	comeBackAfterASlowTime(t, fleet.PinGroupPrefix+fleet.TryoutPrefix+"t1")
 }
 
 func comeBackAfterASlowTime(t *testing.T, group string) {
