@@ -16,16 +16,23 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/operator/dev"
 	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
-// lastRelease is the commit of version 0.4.0.
-const lastRelease = "046812aa1566af679005739ee3d2b7a8778a61fa"
-
-// TestALiveFleetOfTheLastReleaseIsUpgraded builds that release from git and the present code, and plays upgrade.txtar with them.
 func TestALiveFleetOfTheLastReleaseIsUpgraded(t *testing.T) {
+	upgradeLiveFleet(t, "0.5.0", "13efac9facb2ac59054652f40d2da5ba778a1eaa")
+}
+
+func TestALiveFleetOfTheReleaseBeforeThatIsUpgraded(t *testing.T) {
+	upgradeLiveFleet(t, "0.4.0", "046812aa1566af679005739ee3d2b7a8778a61fa")
+}
+
+// upgradeLiveFleet builds a release from its commit in git, and the present code. It plays upgrade.txtar with them.
+func upgradeLiveFleet(t *testing.T, release, commit string) {
+	const present = fleet.ReleaseSeries + ".0"
 	devtest.Long(t)
 	t.Parallel()
 	source, packages := t.TempDir(), t.TempDir()
@@ -36,14 +43,16 @@ func TestALiveFleetOfTheLastReleaseIsUpgraded(t *testing.T) {
 		devtest.Run(t, "go", "build", "-C", dir, "-trimpath", "-buildvcs=false", "-o", filepath.Join(packages, version, "fleetwave"),
 			"-ldflags", "-s -X github.com/fleetwave/fleetwave/internal/operator/cli.release="+version, "./cmd/fleetwave")
 	}
-	devtest.Run(t, "sh", "-c", `git -C ../.. archive "$0" go.mod go.sum api cmd internal | tar -x -C "$1"`, lastRelease, source)
-	build(source, "0.4.0")
-	build("../..", "0.5.0")
+	devtest.Run(t, "sh", "-c", `git -C ../.. archive "$0" go.mod go.sum api cmd internal | tar -x -C "$1"`, commit, source)
+	build(source, release)
+	build("../..", present)
 
 	params := scriptParams(filepath.Join(releasedFiles, "upgrade.txtar"))
 	setUp := params.Setup
 	params.Setup = func(env *testscript.Env) error {
 		env.Setenv("PACKAGES", packages)
+		env.Setenv("OLD", release)
+		env.Setenv("NEW", present)
 		return setUp(env)
 	}
 	params.Cmds["fleet"], params.Cmds["shows"], params.Cmds["load"] = emptyFleet, shows, load

@@ -8,7 +8,7 @@ import (
 
 // ReleaseSeries is the major and minor version of the release that this source is, or leads up to. Every node and command states it when it
 // connects, which those of 0.4.0 and before did not. Raise it with the first change after a release.
-const ReleaseSeries = "0.5"
+const ReleaseSeries = "0.6"
 
 // IsNewer reports whether one version of Fleetwave is later than another. It takes semantic versions, with or without the v and
 // with Debian's ~ for the dash. Any other version, such as an empty one, is earlier than all of those.

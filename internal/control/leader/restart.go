@@ -9,6 +9,9 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
+// restartsFromSeries is the first series of releases whose agents know what a restart is.
+const restartsFromSeries = "0.5"
+
 // CheckRestart refuses a restart that would hold up the service until its deadline, because too many of its hosts are silent. It also
 // refuses one for agents of an earlier release: at its end they would all restart their programs again, and without taking turns.
 func (s statusReader) CheckRestart(svc *state.Service, selector *api.Selector) error {
@@ -22,7 +25,7 @@ func (s statusReader) CheckRestart(svc *state.Service, selector *api.Selector) e
 	}
 	for version := range s.Reports.CountHosts(api.Fact_KIND_AGENT_VERSION) {
 		older := roaring.And(hosts, s.Reports.Hosts("", api.Fact_KIND_AGENT_VERSION, version))
-		if !older.IsEmpty() && !fleet.IsOfSeries(version, fleet.ReleaseSeries) {
+		if !older.IsEmpty() && !fleet.IsOfSeries(version, restartsFromSeries) {
 			return rejection.Conflictf("the agents of some hosts are too old for a restart (%s): see `fleetwave upgrade`", s.ListHosts(older))
 		}
 	}

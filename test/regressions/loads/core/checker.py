@@ -226,7 +226,7 @@ class Record:
                            or self.under(FAULTS, [host], t - 15, t), t, host, s['v'])
             elif not self.drained(host, t, t) and not self.under(FAULTS, [host, 'r1', 'r2'], t - 45, t):
                 gaps.append((t - 0.3, min([o['t'] for o in beside(s) if o['t'] > t], default=NEVER), host))
-        for t, _, _host in gaps:
+        for t, _, _ in gaps:
             down = {h for since, to, h in gaps if since <= t < to and not self.under(FAULTS + ['broken'], [h], since, t) and not self.drained(h, since, t)}
             self.claim('no more hosts switch at once than max_unavailable', len(down) <= 2, t, sorted(down))
         for s in self.of['start']:
