@@ -312,7 +312,7 @@ type ApplyServiceRequest struct {
 	Retry bool `protobuf:"varint,3,opt,name=retry,proto3" json:"retry,omitempty"`
 	// Roll new settings out by themselves, on the stable build. Otherwise they wait for the next rollout.
 	RollOut bool `protobuf:"varint,90,opt,name=roll_out,json=rollOut,proto3" json:"roll_out,omitempty"`
-	// Refuse the order if it takes back a recent change by another operator, which the caller has not applied a file with.
+	// Refuse the order if it takes back a recent change, unless the caller has applied this copy of the file with that change.
 	KeepOthersChanges bool `protobuf:"varint,680,opt,name=keep_others_changes,json=keepOthersChanges,proto3" json:"keep_others_changes,omitempty"`
 	// Refuse the order unless this is still GetServiceResponse.file_version. A service that does not exist has zero.
 	IfFileVersion *uint32 `protobuf:"varint,681,opt,name=if_file_version,json=ifFileVersion,proto3,oneof" json:"if_file_version,omitempty"`
@@ -321,7 +321,12 @@ type ApplyServiceRequest struct {
 	// Let the file take the home out of data, or drop a folder that only releases which were rolled back have had. No file is deleted.
 	AbandonData bool `protobuf:"varint,8100,opt,name=abandon_data,json=abandonData,proto3" json:"abandon_data,omitempty"`
 	// The policy's bake_ms is meant to be zero. Otherwise zero stands for the default. In JSON, a bakeMs of 0 says the same.
-	NoBake        bool `protobuf:"varint,8400,opt,name=no_bake,json=noBake,proto3" json:"no_bake,omitempty"`
+	NoBake bool `protobuf:"varint,8400,opt,name=no_bake,json=noBake,proto3" json:"no_bake,omitempty"`
+	// With roll_out: send out the settings that have been held for the next build, too.
+	EndHold bool `protobuf:"varint,11100,opt,name=end_hold,json=endHold,proto3" json:"end_hold,omitempty"`
+	// Names the copy of the file, as by a digest of its machine and its path. With keep_others_changes, only a copy that is known to have had a
+	// change may take it back.
+	Copy          string `protobuf:"bytes,11101,opt,name=copy,proto3" json:"copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,6 +422,20 @@ func (x *ApplyServiceRequest) GetNoBake() bool {
 		return x.NoBake
 	}
 	return false
+}
+
+func (x *ApplyServiceRequest) GetEndHold() bool {
+	if x != nil {
+		return x.EndHold
+	}
+	return false
+}
+
+func (x *ApplyServiceRequest) GetCopy() string {
+	if x != nil {
+		return x.Copy
+	}
+	return ""
 }
 
 type ApplyServiceResponse struct {
@@ -615,7 +634,8 @@ type SetSecretRequest struct {
 	// It must be set if hosts have a version of the secret, since a new one cannot be held for a build.
 	RollOut bool `protobuf:"varint,5,opt,name=roll_out,json=rollOut,proto3" json:"roll_out,omitempty"`
 	// Make a new version even if the newest has this value, and has been rejected.
-	Retry         bool `protobuf:"varint,8300,opt,name=retry,proto3" json:"retry,omitempty"`
+	Retry         bool   `protobuf:"varint,8300,opt,name=retry,proto3" json:"retry,omitempty"`
+	Reason        string `protobuf:"bytes,11100,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -692,13 +712,22 @@ func (x *SetSecretRequest) GetRetry() bool {
 	return false
 }
 
+func (x *SetSecretRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type SetSecretResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Absent unless the service's settings use the secret, and the service has a release.
 	PendingSettings *PendingSettings `protobuf:"bytes,2,opt,name=pending_settings,json=pendingSettings,proto3" json:"pending_settings,omitempty"`
 	// The newest version had this value already, so nothing has changed.
-	Unchanged     bool `protobuf:"varint,8300,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	Unchanged bool `protobuf:"varint,8300,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	// The id of that version.
+	Id            string `protobuf:"bytes,11100,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,6 +781,13 @@ func (x *SetSecretResponse) GetUnchanged() bool {
 		return x.Unchanged
 	}
 	return false
+}
+
+func (x *SetSecretResponse) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
 }
 
 // One version of a secret.
@@ -3024,8 +3060,10 @@ type RollbackRequest struct {
 	Secret string `protobuf:"bytes,581,opt,name=secret,proto3" json:"secret,omitempty"`
 	// Required with secret: the version to take away. The order is refused if hosts have another by now.
 	SecretVersion uint32 `protobuf:"varint,8200,opt,name=secret_version,json=secretVersion,proto3" json:"secret_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With secret: the other secrets that went out together with that version stay as they are. Otherwise they go back too.
+	OnlyThisSecret bool `protobuf:"varint,11100,opt,name=only_this_secret,json=onlyThisSecret,proto3" json:"only_this_secret,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RollbackRequest) Reset() {
@@ -3126,6 +3164,13 @@ func (x *RollbackRequest) GetSecretVersion() uint32 {
 		return x.SecretVersion
 	}
 	return 0
+}
+
+func (x *RollbackRequest) GetOnlyThisSecret() bool {
+	if x != nil {
+		return x.OnlyThisSecret
+	}
+	return false
 }
 
 type ApproveRequest struct {
@@ -4315,7 +4360,9 @@ type HotfixRequest struct {
 	// If set, the order to end one is refused unless it has this id.
 	Hotfix string `protobuf:"bytes,6,opt,name=hotfix,proto3" json:"hotfix,omitempty"`
 	// Ship the ref although it may lack something that hosts run.
-	ReplaceLive   bool `protobuf:"varint,10400,opt,name=replace_live,json=replaceLive,proto3" json:"replace_live,omitempty"`
+	ReplaceLive bool `protobuf:"varint,10400,opt,name=replace_live,json=replaceLive,proto3" json:"replace_live,omitempty"`
+	// Let it take to the later stages what the first one runs, even if a freeze or a doubt is keeping that from them.
+	TakeAlong     bool `protobuf:"varint,11100,opt,name=take_along,json=takeAlong,proto3" json:"take_along,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4395,6 +4442,13 @@ func (x *HotfixRequest) GetHotfix() string {
 func (x *HotfixRequest) GetReplaceLive() bool {
 	if x != nil {
 		return x.ReplaceLive
+	}
+	return false
+}
+
+func (x *HotfixRequest) GetTakeAlong() bool {
+	if x != nil {
+		return x.TakeAlong
 	}
 	return false
 }
@@ -4501,7 +4555,10 @@ type Hotfix struct {
 	// The commits that have brought its change to the branch, oldest first.
 	Carriers []string `protobuf:"bytes,14,rep,name=carriers,proto3" json:"carriers,omitempty"`
 	// For builders: this commit has reverted a carrier, so only later ones count.
-	SearchAfter   string `protobuf:"bytes,15,opt,name=search_after,json=searchAfter,proto3" json:"search_after,omitempty"`
+	SearchAfter string `protobuf:"bytes,15,opt,name=search_after,json=searchAfter,proto3" json:"search_after,omitempty"`
+	// Why hosts have lost it, if nobody has objected to it. Commits then go on waiting for its change.
+	Displaced     string `protobuf:"bytes,11100,opt,name=displaced,proto3" json:"displaced,omitempty"`
+	TakeAlong     bool   `protobuf:"varint,11101,opt,name=take_along,json=takeAlong,proto3" json:"take_along,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4674,6 +4731,20 @@ func (x *Hotfix) GetSearchAfter() string {
 		return x.SearchAfter
 	}
 	return ""
+}
+
+func (x *Hotfix) GetDisplaced() string {
+	if x != nil {
+		return x.Displaced
+	}
+	return ""
+}
+
+func (x *Hotfix) GetTakeAlong() bool {
+	if x != nil {
+		return x.TakeAlong
+	}
+	return false
 }
 
 type HotfixReport struct {
@@ -5587,7 +5658,9 @@ type ChangeNodeRequest struct {
 	// For ACTION_DRAIN: if set, the drain ends by itself this long after the order.
 	ForMs int64 `protobuf:"varint,10500,opt,name=for_ms,json=forMs,proto3" json:"for_ms,omitempty"`
 	// For ACTION_DRAIN: go ahead even if over half of some service's hosts would then run nothing.
-	AllowStop     bool `protobuf:"varint,10501,opt,name=allow_stop,json=allowStop,proto3" json:"allow_stop,omitempty"`
+	AllowStop bool `protobuf:"varint,10501,opt,name=allow_stop,json=allowStop,proto3" json:"allow_stop,omitempty"`
+	// For ACTION_UNDRAIN and ACTION_INCLUDE: end the orders of other operators too.
+	All           bool `protobuf:"varint,11100,opt,name=all,proto3" json:"all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5695,6 +5768,13 @@ func (x *ChangeNodeRequest) GetForMs() int64 {
 func (x *ChangeNodeRequest) GetAllowStop() bool {
 	if x != nil {
 		return x.AllowStop
+	}
+	return false
+}
+
+func (x *ChangeNodeRequest) GetAll() bool {
+	if x != nil {
+		return x.All
 	}
 	return false
 }
@@ -10555,7 +10635,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\ffleetwave.v1\x1a\n" +
 	"once.proto\x1a\vafter.proto\x1a\x11commitstate.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\fevents.proto\x1a\vfleet.proto\x1a\ftryout.proto\x1a\rfreezes.proto\x1a\freport.proto\x1a\x0fvariables.proto\x1a\rrestart.proto\"\x06\n" +
-	"\x04Done\"\xde\x02\n" +
+	"\x04Done\"\x8f\x03\n" +
 	"\x13ApplyServiceRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
 	"\aservice\x18\x02 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12\x14\n" +
@@ -10565,7 +10645,9 @@ const file_control_proto_rawDesc = "" +
 	"\x0fif_file_version\x18\xa9\x05 \x01(\rH\x00R\rifFileVersion\x88\x01\x01\x12\"\n" +
 	"\fgroup_digest\x18\x8cG \x01(\fR\vgroupDigest\x12\"\n" +
 	"\fabandon_data\x18\xa4? \x01(\bR\vabandonData\x12\x18\n" +
-	"\ano_bake\x18\xd0A \x01(\bR\x06noBakeB\x12\n" +
+	"\ano_bake\x18\xd0A \x01(\bR\x06noBake\x12\x1a\n" +
+	"\bend_hold\x18\xdcV \x01(\bR\aendHold\x12\x13\n" +
+	"\x04copy\x18\xddV \x01(\tR\x04copyB\x12\n" +
 	"\x10_if_file_version\"\x81\x02\n" +
 	"\x14ApplyServiceResponse\x12\x1d\n" +
 	"\n" +
@@ -10580,18 +10662,20 @@ const file_control_proto_rawDesc = "" +
 	"\aservice\x18\x02 \x01(\tR\aservice\"C\n" +
 	"\x11GetKeyUseResponse\x12\x12\n" +
 	"\x04used\x18\x01 \x01(\bR\x04used\x12\x1a\n" +
-	"\bfleet_ms\x18\xa8- \x01(\x03R\afleetMs\"\x9a\x01\n" +
+	"\bfleet_ms\x18\xa8- \x01(\x03R\afleetMs\"\xb3\x01\n" +
 	"\x10SetSecretRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12\x19\n" +
 	"\broll_out\x18\x05 \x01(\bR\arollOut\x12\x15\n" +
-	"\x05retry\x18\xec@ \x01(\bR\x05retry\"\x96\x01\n" +
+	"\x05retry\x18\xec@ \x01(\bR\x05retry\x12\x17\n" +
+	"\x06reason\x18\xdcV \x01(\tR\x06reason\"\xa7\x01\n" +
 	"\x11SetSecretResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12H\n" +
 	"\x10pending_settings\x18\x02 \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\x12\x1d\n" +
-	"\tunchanged\x18\xec@ \x01(\bR\tunchanged\"\xd0\x02\n" +
+	"\tunchanged\x18\xec@ \x01(\bR\tunchanged\x12\x0f\n" +
+	"\x02id\x18\xdcV \x01(\tR\x02id\"\xd0\x02\n" +
 	"\x06Secret\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -10781,7 +10865,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05pause\x18\x03 \x01(\tR\x05pause\x12%\n" +
 	"\x0esecret_version\x18\x04 \x01(\rR\rsecretVersion\x12\x16\n" +
 	"\x06freeze\x18\x05 \x01(\tR\x06freeze\x12\x10\n" +
-	"\x03bar\x18\x06 \x01(\tR\x03bar\"\x8f\x02\n" +
+	"\x03bar\x18\x06 \x01(\tR\x03bar\"\xba\x02\n" +
 	"\x0fRollbackRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
@@ -10793,7 +10877,8 @@ const file_control_proto_rawDesc = "" +
 	"\x05alone\x18\xe8R \x01(\bR\x05alone\x12\x0f\n" +
 	"\x02to\x18\xc4\x04 \x01(\tR\x02to\x12\x17\n" +
 	"\x06secret\x18\xc5\x04 \x01(\tR\x06secret\x12&\n" +
-	"\x0esecret_version\x18\x88@ \x01(\rR\rsecretVersion\"\xb2\x01\n" +
+	"\x0esecret_version\x18\x88@ \x01(\rR\rsecretVersion\x12)\n" +
+	"\x10only_this_secret\x18\xdcV \x01(\bR\x0eonlyThisSecret\"\xb2\x01\n" +
 	"\x0eApproveRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
@@ -10911,7 +10996,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05hosts\x18\x03 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x10\n" +
 	"\x03all\x18\x05 \x01(\bR\x03all\x12\x10\n" +
-	"\x03pin\x18\x06 \x01(\tR\x03pin\"\xb3\x01\n" +
+	"\x03pin\x18\x06 \x01(\tR\x03pin\"\xd3\x01\n" +
 	"\rHotfixRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x10\n" +
@@ -10919,12 +11004,14 @@ const file_control_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x10\n" +
 	"\x03end\x18\x05 \x01(\bR\x03end\x12\x16\n" +
 	"\x06hotfix\x18\x06 \x01(\tR\x06hotfix\x12\"\n" +
-	"\freplace_live\x18\xa0Q \x01(\bR\vreplaceLive\"h\n" +
+	"\freplace_live\x18\xa0Q \x01(\bR\vreplaceLive\x12\x1e\n" +
+	"\n" +
+	"take_along\x18\xdcV \x01(\bR\ttakeAlong\"h\n" +
 	"\fHotfixStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03ref\x18\x02 \x01(\tR\x03ref\x12 \n" +
 	"\vdescription\x18\x03 \x01(\tR\vdescription\x12\x14\n" +
-	"\x05holds\x18\x04 \x01(\bR\x05holds\"\x97\x04\n" +
+	"\x05holds\x18\x04 \x01(\bR\x05holds\"\xd6\x04\n" +
 	"\x06Hotfix\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03ref\x18\x02 \x01(\tR\x03ref\x12\x0e\n" +
@@ -10946,7 +11033,10 @@ const file_control_proto_rawDesc = "" +
 	"\arollout\x18\f \x01(\tR\arollout\x12\x18\n" +
 	"\afailure\x18\r \x01(\tR\afailure\x12\x1a\n" +
 	"\bcarriers\x18\x0e \x03(\tR\bcarriers\x12!\n" +
-	"\fsearch_after\x18\x0f \x01(\tR\vsearchAfter\"\x87\x02\n" +
+	"\fsearch_after\x18\x0f \x01(\tR\vsearchAfter\x12\x1d\n" +
+	"\tdisplaced\x18\xdcV \x01(\tR\tdisplaced\x12\x1e\n" +
+	"\n" +
+	"take_along\x18\xddV \x01(\bR\ttakeAlong\"\x87\x02\n" +
 	"\fHotfixReport\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06hotfix\x18\x02 \x01(\tR\x06hotfix\x12\x16\n" +
@@ -11024,7 +11114,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11serves_unrecorded\x18\xd4/ \x01(\bR\x10servesUnrecorded\x12\x19\n" +
 	"\adrained\x18\x84R \x01(\bR\adrained\x12\x1c\n" +
 	"\tneeded_by\x18\x85R \x01(\tR\bneededBy\x12\x1b\n" +
-	"\bstopping\x18\x86R \x01(\bR\bstopping\"\xb6\x05\n" +
+	"\bstopping\x18\x86R \x01(\bR\bstopping\"\xc9\x05\n" +
 	"\x11ChangeNodeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12>\n" +
@@ -11038,7 +11128,8 @@ const file_control_proto_rawDesc = "" +
 	"\tconfirmed\x18\xd6H \x01(\bR\tconfirmed\x12\x16\n" +
 	"\x06for_ms\x18\x84R \x01(\x03R\x05forMs\x12\x1e\n" +
 	"\n" +
-	"allow_stop\x18\x85R \x01(\bR\tallowStop\x1a<\n" +
+	"allow_stop\x18\x85R \x01(\bR\tallowStop\x12\x11\n" +
+	"\x03all\x18\xdcV \x01(\bR\x03all\x1a<\n" +
 	"\x0eSetLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc0\x01\n" +

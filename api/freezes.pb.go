@@ -169,7 +169,9 @@ type FleetFreeze struct {
 	// Since when the fleet has been frozen without a break, by this freeze or by others.
 	Since *Stamp `protobuf:"bytes,4,opt,name=since,proto3" json:"since,omitempty"`
 	// Zero if only an order ends it.
-	UntilUnixMs   int64 `protobuf:"varint,5,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"`
+	UntilUnixMs int64 `protobuf:"varint,5,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"`
+	// The same on the fleet's clock. The freeze ends only when both times have come.
+	UntilFleetMs  int64 `protobuf:"varint,11100,opt,name=until_fleet_ms,json=untilFleetMs,proto3" json:"until_fleet_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,6 +237,13 @@ func (x *FleetFreeze) GetSince() *Stamp {
 func (x *FleetFreeze) GetUntilUnixMs() int64 {
 	if x != nil {
 		return x.UntilUnixMs
+	}
+	return 0
+}
+
+func (x *FleetFreeze) GetUntilFleetMs() int64 {
+	if x != nil {
+		return x.UntilFleetMs
 	}
 	return 0
 }
@@ -343,13 +352,14 @@ const file_freezes_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
 	"\afreezes\x18\x03 \x03(\tR\afreezes\x12\x10\n" +
-	"\x03all\x18\x04 \x01(\bR\x03all\"\x94\x01\n" +
+	"\x03all\x18\x04 \x01(\bR\x03all\"\xbb\x01\n" +
 	"\vFleetFreeze\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12)\n" +
 	"\x05since\x18\x04 \x01(\v2\x13.fleetwave.v1.StampR\x05since\x12\"\n" +
-	"\runtil_unix_ms\x18\x05 \x01(\x03R\vuntilUnixMs\"\x18\n" +
+	"\runtil_unix_ms\x18\x05 \x01(\x03R\vuntilUnixMs\x12%\n" +
+	"\x0euntil_fleet_ms\x18\xdcV \x01(\x03R\funtilFleetMs\"\x18\n" +
 	"\x16GetFleetFreezesRequest\"l\n" +
 	"\fFleetFreezes\x123\n" +
 	"\afreezes\x18\x01 \x03(\v2\x19.fleetwave.v1.FleetFreezeR\afreezes\x12'\n" +

@@ -112,6 +112,8 @@ type Command struct {
 	IfFileVersion     *uint32 `protobuf:"varint,681,opt,name=if_file_version,json=ifFileVersion,proto3,oneof" json:"if_file_version,omitempty"`
 	GroupDigest       []byte  `protobuf:"bytes,9100,opt,name=group_digest,json=groupDigest,proto3" json:"group_digest,omitempty"`
 	AbandonData       bool    `protobuf:"varint,8100,opt,name=abandon_data,json=abandonData,proto3" json:"abandon_data,omitempty"`
+	EndHold           bool    `protobuf:"varint,11100,opt,name=end_hold,json=endHold,proto3" json:"end_hold,omitempty"`
+	FileCopy          string  `protobuf:"bytes,11101,opt,name=file_copy,json=fileCopy,proto3" json:"file_copy,omitempty"`
 	// What the leader adds to the order's receipt.
 	Receipt *OrderReceipt `protobuf:"bytes,9101,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// With keep: the goal in that request, with its signature checked.
@@ -397,6 +399,20 @@ func (x *Command) GetAbandonData() bool {
 		return x.AbandonData
 	}
 	return false
+}
+
+func (x *Command) GetEndHold() bool {
+	if x != nil {
+		return x.EndHold
+	}
+	return false
+}
+
+func (x *Command) GetFileCopy() string {
+	if x != nil {
+		return x.FileCopy
+	}
+	return ""
 }
 
 func (x *Command) GetReceipt() *OrderReceipt {
@@ -3410,7 +3426,9 @@ type SettingsChange struct {
 	// The id of the freeze despite which it is to roll out.
 	DespiteFreeze string `protobuf:"bytes,10400,opt,name=despite_freeze,json=despiteFreeze,proto3" json:"despite_freeze,omitempty"`
 	// Deprecated: Marked as deprecated in log.proto.
-	WasHeld       bool `protobuf:"varint,5800,opt,name=was_held,json=wasHeld,proto3" json:"was_held,omitempty"`
+	WasHeld bool `protobuf:"varint,5800,opt,name=was_held,json=wasHeld,proto3" json:"was_held,omitempty"`
+	// If orders to set variables have made it: those, oldest first. Should the settings beneath them fail, run is made anew from these.
+	Edits         []*VariableEdit `protobuf:"bytes,11100,rep,name=edits,proto3" json:"edits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3535,6 +3553,13 @@ func (x *SettingsChange) GetWasHeld() bool {
 		return x.WasHeld
 	}
 	return false
+}
+
+func (x *SettingsChange) GetEdits() []*VariableEdit {
+	if x != nil {
+		return x.Edits
+	}
+	return nil
 }
 
 // The whole replicated state, as a backup stores it.
@@ -3951,6 +3976,8 @@ type ServiceRecord struct {
 	FileChanges []*FileChange `protobuf:"bytes,681,rep,name=file_changes,json=fileChanges,proto3" json:"file_changes,omitempty"`
 	// The sequence of the release that was shipped despite the present freeze.
 	DespiteFreezeSequence uint64 `protobuf:"varint,5800,opt,name=despite_freeze_sequence,json=despiteFreezeSequence,proto3" json:"despite_freeze_sequence,omitempty"`
+	// Those of the releases that were shipped despite it before that one. They count only while despite_freeze_sequence is set.
+	EarlierDespiteFreeze []uint64 `protobuf:"varint,11100,rep,packed,name=earlier_despite_freeze,json=earlierDespiteFreeze,proto3" json:"earlier_despite_freeze,omitempty"`
 	// The fleet times of operators' latest orders to freeze the service, and to pause one of its rollouts.
 	FreezeOrderedMs int64 `protobuf:"varint,5801,opt,name=freeze_ordered_ms,json=freezeOrderedMs,proto3" json:"freeze_ordered_ms,omitempty"`
 	PauseOrderedMs  int64 `protobuf:"varint,5802,opt,name=pause_ordered_ms,json=pauseOrderedMs,proto3" json:"pause_ordered_ms,omitempty"`
@@ -4485,6 +4512,13 @@ func (x *ServiceRecord) GetDespiteFreezeSequence() uint64 {
 		return x.DespiteFreezeSequence
 	}
 	return 0
+}
+
+func (x *ServiceRecord) GetEarlierDespiteFreeze() []uint64 {
+	if x != nil {
+		return x.EarlierDespiteFreeze
+	}
+	return nil
 }
 
 func (x *ServiceRecord) GetFreezeOrderedMs() int64 {
@@ -5577,10 +5611,12 @@ type Pin struct {
 	// It is unset while the pin waits for a rollout or a canary run that has reached its hosts.
 	Release *Release `protobuf:"bytes,3,opt,name=release,proto3" json:"release,omitempty"`
 	// The hosts that have been unpinned, and stay until no rollout is running.
-	Leaving       []byte `protobuf:"bytes,4,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	By            string `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"`
-	Reason        string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
-	Since         *Stamp `protobuf:"bytes,7,opt,name=since,proto3" json:"since,omitempty"`
+	Leaving []byte `protobuf:"bytes,4,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	By      string `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"`
+	Reason  string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	Since   *Stamp `protobuf:"bytes,7,opt,name=since,proto3" json:"since,omitempty"`
+	// Each operator's order, once a second one has pinned some of its hosts. A host leaves when no claim has it.
+	Claims        []*PinClaim `protobuf:"bytes,11100,rep,name=claims,proto3" json:"claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5664,6 +5700,13 @@ func (x *Pin) GetSince() *Stamp {
 	return nil
 }
 
+func (x *Pin) GetClaims() []*PinClaim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
 // Forbids running a build. It records a rollout's verdict or an operator's rollback.
 type Bar struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -5679,7 +5722,9 @@ type Bar struct {
 	// Deprecated: Marked as deprecated in log.proto.
 	ProvedBy []string `protobuf:"bytes,101,rep,name=proved_by,json=provedBy,proto3" json:"proved_by,omitempty"`
 	// The build was not rejected itself, but came after one that was.
-	Inherited     bool `protobuf:"varint,171,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	Inherited bool `protobuf:"varint,171,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	// A digest of the file's run section under which the build was rejected. It leaves out the versions of secrets.
+	File          string `protobuf:"bytes,11100,opt,name=file,proto3" json:"file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5777,6 +5822,13 @@ func (x *Bar) GetInherited() bool {
 		return x.Inherited
 	}
 	return false
+}
+
+func (x *Bar) GetFile() string {
+	if x != nil {
+		return x.File
+	}
+	return ""
 }
 
 type OrderReceipt struct {
@@ -6060,7 +6112,9 @@ type FileChange struct {
 	FormerValue uint32 `protobuf:"fixed32,2,opt,name=former_value,json=formerValue,proto3" json:"former_value,omitempty"`
 	MadeFleetMs int64  `protobuf:"varint,3,opt,name=made_fleet_ms,json=madeFleetMs,proto3" json:"made_fleet_ms,omitempty"`
 	// The operator who made it, and then those who have applied a file since.
-	KnownTo       []string `protobuf:"bytes,4,rep,name=known_to,json=knownTo,proto3" json:"known_to,omitempty"`
+	KnownTo []string `protobuf:"bytes,4,rep,name=known_to,json=knownTo,proto3" json:"known_to,omitempty"`
+	// Checksums of the operators, each with a copy of the file, that have made it or have been applied since.
+	KnownIn       []uint32 `protobuf:"fixed32,11100,rep,packed,name=known_in,json=knownIn,proto3" json:"known_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6119,6 +6173,13 @@ func (x *FileChange) GetMadeFleetMs() int64 {
 func (x *FileChange) GetKnownTo() []string {
 	if x != nil {
 		return x.KnownTo
+	}
+	return nil
+}
+
+func (x *FileChange) GetKnownIn() []uint32 {
+	if x != nil {
+		return x.KnownIn
 	}
 	return nil
 }
@@ -6490,6 +6551,128 @@ func (x *EarlyWaves) GetHosts() []byte {
 	return nil
 }
 
+// One operator's order to keep some hosts of a pin as they are.
+type PinClaim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	By            string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Hosts         []byte                 `protobuf:"bytes,3,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinClaim) Reset() {
+	*x = PinClaim{}
+	mi := &file_log_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinClaim) ProtoMessage() {}
+
+func (x *PinClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinClaim.ProtoReflect.Descriptor instead.
+func (*PinClaim) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *PinClaim) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *PinClaim) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *PinClaim) GetHosts() []byte {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+// An order to set variables, which a waiting change to the settings has on top of the one before it.
+type VariableEdit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      uint32                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Set           map[string]string      `protobuf:"bytes,2,rep,name=set,proto3" json:"set,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Unset         []string               `protobuf:"bytes,3,rep,name=unset,proto3" json:"unset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VariableEdit) Reset() {
+	*x = VariableEdit{}
+	mi := &file_log_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VariableEdit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VariableEdit) ProtoMessage() {}
+
+func (x *VariableEdit) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VariableEdit.ProtoReflect.Descriptor instead.
+func (*VariableEdit) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *VariableEdit) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *VariableEdit) GetSet() map[string]string {
+	if x != nil {
+		return x.Set
+	}
+	return nil
+}
+
+func (x *VariableEdit) GetUnset() []string {
+	if x != nil {
+		return x.Unset
+	}
+	return nil
+}
+
 type StartCanaryRound_Side struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for the stable release.
@@ -6504,7 +6687,7 @@ type StartCanaryRound_Side struct {
 
 func (x *StartCanaryRound_Side) Reset() {
 	*x = StartCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6516,7 +6699,7 @@ func (x *StartCanaryRound_Side) String() string {
 func (*StartCanaryRound_Side) ProtoMessage() {}
 
 func (x *StartCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[49]
+	mi := &file_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6576,7 +6759,7 @@ type EndCanaryRound_Side struct {
 
 func (x *EndCanaryRound_Side) Reset() {
 	*x = EndCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[50]
+	mi := &file_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6588,7 +6771,7 @@ func (x *EndCanaryRound_Side) String() string {
 func (*EndCanaryRound_Side) ProtoMessage() {}
 
 func (x *EndCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[50]
+	mi := &file_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6668,7 +6851,7 @@ type CanaryRound_Side struct {
 
 func (x *CanaryRound_Side) Reset() {
 	*x = CanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6680,7 +6863,7 @@ func (x *CanaryRound_Side) String() string {
 func (*CanaryRound_Side) ProtoMessage() {}
 
 func (x *CanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6736,7 +6919,7 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\ffleetwave.v1\x1a\n" +
-	"once.proto\x1a\vafter.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\rcontrol.proto\x1a\vfleet.proto\x1a\rfreezes.proto\x1a\freport.proto\x1a\x0fvariables.proto\x1a\ftryout.proto\x1a\rrestart.proto\"\xb23\n" +
+	"once.proto\x1a\vafter.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\rcontrol.proto\x1a\vfleet.proto\x1a\rfreezes.proto\x1a\freport.proto\x1a\x0fvariables.proto\x1a\ftryout.proto\x1a\rrestart.proto\"\xec3\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12 \n" +
@@ -6758,7 +6941,9 @@ const file_log_proto_rawDesc = "" +
 	"\x13keep_others_changes\x18\xa8\x05 \x01(\bR\x11keepOthersChanges\x12,\n" +
 	"\x0fif_file_version\x18\xa9\x05 \x01(\rH\x01R\rifFileVersion\x88\x01\x01\x12\"\n" +
 	"\fgroup_digest\x18\x8cG \x01(\fR\vgroupDigest\x12\"\n" +
-	"\fabandon_data\x18\xa4? \x01(\bR\vabandonData\x125\n" +
+	"\fabandon_data\x18\xa4? \x01(\bR\vabandonData\x12\x1a\n" +
+	"\bend_hold\x18\xdcV \x01(\bR\aendHold\x12\x1c\n" +
+	"\tfile_copy\x18\xddV \x01(\tR\bfileCopy\x125\n" +
 	"\areceipt\x18\x8dG \x01(\v2\x1a.fleetwave.v1.OrderReceiptR\areceipt\x120\n" +
 	"\tlast_goal\x18\xc5\x04 \x01(\v2\x12.fleetwave.v1.GoalR\blastGoal\x12\x1d\n" +
 	"\tforgotten\x18\xc6\x04 \x01(\bR\tforgotten\x12%\n" +
@@ -7036,7 +7221,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05freed\x18\x06 \x01(\v2\x13.fleetwave.v1.StampR\x05freed\x12%\n" +
 	"\ffailed_build\x18\a \x01(\tB\x02\x18\x01R\vfailedBuild\x12\x1a\n" +
 	"\bborrowed\x18\b \x01(\bR\bborrowed\x12\x14\n" +
-	"\x05stage\x18\t \x01(\rR\x05stage\"\x85\x04\n" +
+	"\x05stage\x18\t \x01(\rR\x05stage\"\xb8\x04\n" +
 	"\x0eSettingsChange\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\tR\x06author\x12'\n" +
@@ -7051,7 +7236,8 @@ const file_log_proto_rawDesc = "" +
 	" \x01(\bR\x05alone\x12\x1b\n" +
 	"\bcontains\x18\xce\x04 \x03(\rR\bcontains\x12&\n" +
 	"\x0edespite_freeze\x18\xa0Q \x01(\tR\rdespiteFreeze\x12\x1e\n" +
-	"\bwas_held\x18\xa8- \x01(\bB\x02\x18\x01R\awasHeld\"A\n" +
+	"\bwas_held\x18\xa8- \x01(\bB\x02\x18\x01R\awasHeld\x121\n" +
+	"\x05edits\x18\xdcV \x03(\v2\x1a.fleetwave.v1.VariableEditR\x05edits\"A\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_WAITING\x10\x00\x12\x11\n" +
 	"\rSTATE_SHIPPED\x10\x01\x12\x12\n" +
@@ -7090,7 +7276,7 @@ const file_log_proto_rawDesc = "" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
 	"fromBackup\x12?\n" +
 	"\rfleet_freezes\x18\xa0Q \x03(\v2\x19.fleetwave.v1.FleetFreezeR\ffleetFreezes\x12$\n" +
-	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xae\x1d\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xe5\x1d\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12\x1d\n" +
 	"\tfollowers\x18\xe8R \x03(\tR\tfollowers\x12=\n" +
@@ -7170,7 +7356,8 @@ const file_log_proto_rawDesc = "" +
 	"\x11recipe_changed_ms\x18\xe8\x01 \x01(\x03R\x0frecipeChangedMs\x12\"\n" +
 	"\ffile_version\x18\xa8\x05 \x01(\rR\vfileVersion\x12<\n" +
 	"\ffile_changes\x18\xa9\x05 \x03(\v2\x18.fleetwave.v1.FileChangeR\vfileChanges\x127\n" +
-	"\x17despite_freeze_sequence\x18\xa8- \x01(\x04R\x15despiteFreezeSequence\x12+\n" +
+	"\x17despite_freeze_sequence\x18\xa8- \x01(\x04R\x15despiteFreezeSequence\x125\n" +
+	"\x16earlier_despite_freeze\x18\xdcV \x03(\x04R\x14earlierDespiteFreeze\x12+\n" +
 	"\x11freeze_ordered_ms\x18\xa9- \x01(\x03R\x0ffreezeOrderedMs\x12)\n" +
 	"\x10pause_ordered_ms\x18\xaa- \x01(\x03R\x0epauseOrderedMs\x12+\n" +
 	"\x11data_home_through\x18\xa4? \x01(\x04R\x0fdataHomeThrough\x125\n" +
@@ -7276,7 +7463,7 @@ const file_log_proto_rawDesc = "" +
 	"land_again\x18\xd5/ \x03(\v2\x14.fleetwave.v1.CommitR\tlandAgain\x12\x1a\n" +
 	"\bfleet_ms\x18\xd6/ \x01(\x03R\afleetMs\x12*\n" +
 	"\x03pin\x18\xc8L \x01(\v2\x17.fleetwave.v1.PinStatusR\x03pin\x12-\n" +
-	"\x06tryout\x18\xbcP \x01(\v2\x14.fleetwave.v1.TryoutR\x06tryout\"\xc9\x01\n" +
+	"\x06tryout\x18\xbcP \x01(\v2\x14.fleetwave.v1.TryoutR\x06tryout\"\xfa\x01\n" +
 	"\x03Pin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05hosts\x18\x02 \x01(\fR\x05hosts\x12/\n" +
@@ -7284,7 +7471,8 @@ const file_log_proto_rawDesc = "" +
 	"\aleaving\x18\x04 \x01(\fR\aleaving\x12\x0e\n" +
 	"\x02by\x18\x05 \x01(\tR\x02by\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12)\n" +
-	"\x05since\x18\a \x01(\v2\x13.fleetwave.v1.StampR\x05since\"\x9b\x02\n" +
+	"\x05since\x18\a \x01(\v2\x13.fleetwave.v1.StampR\x05since\x12/\n" +
+	"\x06claims\x18\xdcV \x03(\v2\x16.fleetwave.v1.PinClaimR\x06claims\"\xb0\x02\n" +
 	"\x03Bar\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12)\n" +
 	"\x05cause\x18\x03 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
@@ -7295,7 +7483,8 @@ const file_log_proto_rawDesc = "" +
 	"\x05stage\x18\v \x01(\rR\x05stage\x12 \n" +
 	"\tconvicted\x18d \x01(\tB\x02\x18\x01R\tconvicted\x12\x1f\n" +
 	"\tproved_by\x18e \x03(\tB\x02\x18\x01R\bprovedBy\x12\x1d\n" +
-	"\tinherited\x18\xab\x01 \x01(\bR\tinherited\"\x9c\x05\n" +
+	"\tinherited\x18\xab\x01 \x01(\bR\tinherited\x12\x13\n" +
+	"\x04file\x18\xdcV \x01(\tR\x04file\"\x9c\x05\n" +
 	"\fOrderReceipt\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -7322,13 +7511,14 @@ const file_log_proto_rawDesc = "" +
 	"lastSerial\x12\x18\n" +
 	"\arevoked\x18\x02 \x03(\fR\arevoked\x12/\n" +
 	"\x11listed_departures\x18\x03 \x03(\fB\x02\x18\x01R\x10listedDepartures\x12'\n" +
-	"\rlisted_others\x18\x04 \x03(\fB\x02\x18\x01R\flistedOthers\"\x80\x01\n" +
+	"\rlisted_others\x18\x04 \x03(\fB\x02\x18\x01R\flistedOthers\"\x9c\x01\n" +
 	"\n" +
 	"FileChange\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\aR\x03key\x12!\n" +
 	"\fformer_value\x18\x02 \x01(\aR\vformerValue\x12\"\n" +
 	"\rmade_fleet_ms\x18\x03 \x01(\x03R\vmadeFleetMs\x12\x19\n" +
-	"\bknown_to\x18\x04 \x03(\tR\aknownTo\"8\n" +
+	"\bknown_to\x18\x04 \x03(\tR\aknownTo\x12\x1a\n" +
+	"\bknown_in\x18\xdcV \x03(\aR\aknownIn\"8\n" +
 	"\n" +
 	"BeginRound\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x12\n" +
@@ -7354,7 +7544,18 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"EarlyWaves\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x14\n" +
-	"\x05hosts\x18\x02 \x01(\fR\x05hostsB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\x05hosts\x18\x02 \x01(\fR\x05hosts\"H\n" +
+	"\bPinClaim\x12\x0e\n" +
+	"\x02by\x18\x01 \x01(\tR\x02by\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
+	"\x05hosts\x18\x03 \x01(\fR\x05hosts\"\xaf\x01\n" +
+	"\fVariableEdit\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\rR\brevision\x125\n" +
+	"\x03set\x18\x02 \x03(\v2#.fleetwave.v1.VariableEdit.SetEntryR\x03set\x12\x14\n" +
+	"\x05unset\x18\x03 \x03(\tR\x05unset\x1a6\n" +
+	"\bSetEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_log_proto_rawDescOnce sync.Once
@@ -7369,7 +7570,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_log_proto_goTypes = []any{
 	(SettingsChange_State)(0),       // 0: fleetwave.v1.SettingsChange.State
 	(*Command)(nil),                 // 1: fleetwave.v1.Command
@@ -7419,281 +7620,287 @@ var file_log_proto_goTypes = []any{
 	(*Baseline)(nil),                // 45: fleetwave.v1.Baseline
 	(*Figure)(nil),                  // 46: fleetwave.v1.Figure
 	(*EarlyWaves)(nil),              // 47: fleetwave.v1.EarlyWaves
-	nil,                             // 48: fleetwave.v1.StoresAway.SinceMsEntry
-	nil,                             // 49: fleetwave.v1.Succeed.ReasonsEntry
-	(*StartCanaryRound_Side)(nil),   // 50: fleetwave.v1.StartCanaryRound.Side
-	(*EndCanaryRound_Side)(nil),     // 51: fleetwave.v1.EndCanaryRound.Side
-	(*CanaryRound_Side)(nil),        // 52: fleetwave.v1.CanaryRound.Side
-	nil,                             // 53: fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	nil,                             // 54: fleetwave.v1.ForgeReport.ChecksumsEntry
-	(*Stamp)(nil),                   // 55: fleetwave.v1.Stamp
-	(*PermitScope)(nil),             // 56: fleetwave.v1.PermitScope
-	(*Node)(nil),                    // 57: fleetwave.v1.Node
-	(*Goal)(nil),                    // 58: fleetwave.v1.Goal
-	(*MemberList)(nil),              // 59: fleetwave.v1.MemberList
-	(*ChangeNodeRequest)(nil),       // 60: fleetwave.v1.ChangeNodeRequest
-	(*Limits)(nil),                  // 61: fleetwave.v1.Limits
-	(*SetAccessRequest)(nil),        // 62: fleetwave.v1.SetAccessRequest
-	(*ChangeControllerRequest)(nil), // 63: fleetwave.v1.ChangeControllerRequest
-	(*RevokeTokensRequest)(nil),     // 64: fleetwave.v1.RevokeTokensRequest
-	(*Keys)(nil),                    // 65: fleetwave.v1.Keys
-	(*Service)(nil),                 // 66: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 67: fleetwave.v1.ServiceOrder
-	(*KeepRequest)(nil),             // 68: fleetwave.v1.KeepRequest
-	(*Secret)(nil),                  // 69: fleetwave.v1.Secret
-	(*DeleteSecretRequest)(nil),     // 70: fleetwave.v1.DeleteSecretRequest
-	(*RegisterBuildRequest)(nil),    // 71: fleetwave.v1.RegisterBuildRequest
-	(*Build)(nil),                   // 72: fleetwave.v1.Build
-	(*ObserveCommitsRequest)(nil),   // 73: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 74: fleetwave.v1.FinishCommitRequest
-	(*RebuildRequest)(nil),          // 75: fleetwave.v1.RebuildRequest
-	(*CommitOrder)(nil),             // 76: fleetwave.v1.CommitOrder
-	(*Done)(nil),                    // 77: fleetwave.v1.Done
-	(*SingleRun)(nil),               // 78: fleetwave.v1.SingleRun
-	(*ResolveRequest)(nil),          // 79: fleetwave.v1.ResolveRequest
-	(*PinRequest)(nil),              // 80: fleetwave.v1.PinRequest
-	(*UnpinRequest)(nil),            // 81: fleetwave.v1.UnpinRequest
-	(*TryRequest)(nil),              // 82: fleetwave.v1.TryRequest
-	(*TryoutReport)(nil),            // 83: fleetwave.v1.TryoutReport
-	(*HotfixRequest)(nil),           // 84: fleetwave.v1.HotfixRequest
-	(*HotfixReport)(nil),            // 85: fleetwave.v1.HotfixReport
-	(*SetVariablesRequest)(nil),     // 86: fleetwave.v1.SetVariablesRequest
-	(*FreezeFleetRequest)(nil),      // 87: fleetwave.v1.FreezeFleetRequest
-	(*ThawFleetRequest)(nil),        // 88: fleetwave.v1.ThawFleetRequest
-	(*PublishRequest)(nil),          // 89: fleetwave.v1.PublishRequest
-	(*FinishRevertRequest)(nil),     // 90: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 91: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 92: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 93: fleetwave.v1.SteerRequest
-	(*RestartRequest)(nil),          // 94: fleetwave.v1.RestartRequest
-	(*BeginRestart)(nil),            // 95: fleetwave.v1.BeginRestart
-	(*LiftBarRequest)(nil),          // 96: fleetwave.v1.LiftBarRequest
-	(*ChangeTurns)(nil),             // 97: fleetwave.v1.ChangeTurns
-	(*HostNotes)(nil),               // 98: fleetwave.v1.HostNotes
-	(*ApproveRequest)(nil),          // 99: fleetwave.v1.ApproveRequest
-	(Role)(0),                       // 100: fleetwave.v1.Role
-	(*Selector)(nil),                // 101: fleetwave.v1.Selector
-	(Cause)(0),                      // 102: fleetwave.v1.Cause
-	(*Run)(nil),                     // 103: fleetwave.v1.Run
-	(*SecretRef)(nil),               // 104: fleetwave.v1.SecretRef
-	(*AuditRecord)(nil),             // 105: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 106: fleetwave.v1.Access
-	(*FleetFreeze)(nil),             // 107: fleetwave.v1.FleetFreeze
-	(*DueRollback)(nil),             // 108: fleetwave.v1.DueRollback
-	(*Lingering)(nil),               // 109: fleetwave.v1.Lingering
-	(*Release)(nil),                 // 110: fleetwave.v1.Release
-	(*Rollout)(nil),                 // 111: fleetwave.v1.Rollout
-	(*Policy)(nil),                  // 112: fleetwave.v1.Policy
-	(*Restart)(nil),                 // 113: fleetwave.v1.Restart
-	(*Commit)(nil),                  // 114: fleetwave.v1.Commit
-	(*CanaryRun)(nil),               // 115: fleetwave.v1.CanaryRun
-	(*Incident)(nil),                // 116: fleetwave.v1.Incident
-	(*Hotfix)(nil),                  // 117: fleetwave.v1.Hotfix
-	(*DeliverySums)(nil),            // 118: fleetwave.v1.DeliverySums
-	(*Tryout)(nil),                  // 119: fleetwave.v1.Tryout
-	(*Proposal)(nil),                // 120: fleetwave.v1.Proposal
-	(*Source)(nil),                  // 121: fleetwave.v1.Source
-	(*PinStatus)(nil),               // 122: fleetwave.v1.PinStatus
-	(*ApplyServiceResponse)(nil),    // 123: fleetwave.v1.ApplyServiceResponse
-	(*OrderTarget)(nil),             // 124: fleetwave.v1.OrderTarget
-	(CanaryRun_Result)(0),           // 125: fleetwave.v1.CanaryRun.Result
+	(*PinClaim)(nil),                // 48: fleetwave.v1.PinClaim
+	(*VariableEdit)(nil),            // 49: fleetwave.v1.VariableEdit
+	nil,                             // 50: fleetwave.v1.StoresAway.SinceMsEntry
+	nil,                             // 51: fleetwave.v1.Succeed.ReasonsEntry
+	(*StartCanaryRound_Side)(nil),   // 52: fleetwave.v1.StartCanaryRound.Side
+	(*EndCanaryRound_Side)(nil),     // 53: fleetwave.v1.EndCanaryRound.Side
+	(*CanaryRound_Side)(nil),        // 54: fleetwave.v1.CanaryRound.Side
+	nil,                             // 55: fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	nil,                             // 56: fleetwave.v1.ForgeReport.ChecksumsEntry
+	nil,                             // 57: fleetwave.v1.VariableEdit.SetEntry
+	(*Stamp)(nil),                   // 58: fleetwave.v1.Stamp
+	(*PermitScope)(nil),             // 59: fleetwave.v1.PermitScope
+	(*Node)(nil),                    // 60: fleetwave.v1.Node
+	(*Goal)(nil),                    // 61: fleetwave.v1.Goal
+	(*MemberList)(nil),              // 62: fleetwave.v1.MemberList
+	(*ChangeNodeRequest)(nil),       // 63: fleetwave.v1.ChangeNodeRequest
+	(*Limits)(nil),                  // 64: fleetwave.v1.Limits
+	(*SetAccessRequest)(nil),        // 65: fleetwave.v1.SetAccessRequest
+	(*ChangeControllerRequest)(nil), // 66: fleetwave.v1.ChangeControllerRequest
+	(*RevokeTokensRequest)(nil),     // 67: fleetwave.v1.RevokeTokensRequest
+	(*Keys)(nil),                    // 68: fleetwave.v1.Keys
+	(*Service)(nil),                 // 69: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 70: fleetwave.v1.ServiceOrder
+	(*KeepRequest)(nil),             // 71: fleetwave.v1.KeepRequest
+	(*Secret)(nil),                  // 72: fleetwave.v1.Secret
+	(*DeleteSecretRequest)(nil),     // 73: fleetwave.v1.DeleteSecretRequest
+	(*RegisterBuildRequest)(nil),    // 74: fleetwave.v1.RegisterBuildRequest
+	(*Build)(nil),                   // 75: fleetwave.v1.Build
+	(*ObserveCommitsRequest)(nil),   // 76: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 77: fleetwave.v1.FinishCommitRequest
+	(*RebuildRequest)(nil),          // 78: fleetwave.v1.RebuildRequest
+	(*CommitOrder)(nil),             // 79: fleetwave.v1.CommitOrder
+	(*Done)(nil),                    // 80: fleetwave.v1.Done
+	(*SingleRun)(nil),               // 81: fleetwave.v1.SingleRun
+	(*ResolveRequest)(nil),          // 82: fleetwave.v1.ResolveRequest
+	(*PinRequest)(nil),              // 83: fleetwave.v1.PinRequest
+	(*UnpinRequest)(nil),            // 84: fleetwave.v1.UnpinRequest
+	(*TryRequest)(nil),              // 85: fleetwave.v1.TryRequest
+	(*TryoutReport)(nil),            // 86: fleetwave.v1.TryoutReport
+	(*HotfixRequest)(nil),           // 87: fleetwave.v1.HotfixRequest
+	(*HotfixReport)(nil),            // 88: fleetwave.v1.HotfixReport
+	(*SetVariablesRequest)(nil),     // 89: fleetwave.v1.SetVariablesRequest
+	(*FreezeFleetRequest)(nil),      // 90: fleetwave.v1.FreezeFleetRequest
+	(*ThawFleetRequest)(nil),        // 91: fleetwave.v1.ThawFleetRequest
+	(*PublishRequest)(nil),          // 92: fleetwave.v1.PublishRequest
+	(*FinishRevertRequest)(nil),     // 93: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 94: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 95: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 96: fleetwave.v1.SteerRequest
+	(*RestartRequest)(nil),          // 97: fleetwave.v1.RestartRequest
+	(*BeginRestart)(nil),            // 98: fleetwave.v1.BeginRestart
+	(*LiftBarRequest)(nil),          // 99: fleetwave.v1.LiftBarRequest
+	(*ChangeTurns)(nil),             // 100: fleetwave.v1.ChangeTurns
+	(*HostNotes)(nil),               // 101: fleetwave.v1.HostNotes
+	(*ApproveRequest)(nil),          // 102: fleetwave.v1.ApproveRequest
+	(Role)(0),                       // 103: fleetwave.v1.Role
+	(*Selector)(nil),                // 104: fleetwave.v1.Selector
+	(Cause)(0),                      // 105: fleetwave.v1.Cause
+	(*Run)(nil),                     // 106: fleetwave.v1.Run
+	(*SecretRef)(nil),               // 107: fleetwave.v1.SecretRef
+	(*AuditRecord)(nil),             // 108: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 109: fleetwave.v1.Access
+	(*FleetFreeze)(nil),             // 110: fleetwave.v1.FleetFreeze
+	(*DueRollback)(nil),             // 111: fleetwave.v1.DueRollback
+	(*Lingering)(nil),               // 112: fleetwave.v1.Lingering
+	(*Release)(nil),                 // 113: fleetwave.v1.Release
+	(*Rollout)(nil),                 // 114: fleetwave.v1.Rollout
+	(*Policy)(nil),                  // 115: fleetwave.v1.Policy
+	(*Restart)(nil),                 // 116: fleetwave.v1.Restart
+	(*Commit)(nil),                  // 117: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 118: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 119: fleetwave.v1.Incident
+	(*Hotfix)(nil),                  // 120: fleetwave.v1.Hotfix
+	(*DeliverySums)(nil),            // 121: fleetwave.v1.DeliverySums
+	(*Tryout)(nil),                  // 122: fleetwave.v1.Tryout
+	(*Proposal)(nil),                // 123: fleetwave.v1.Proposal
+	(*Source)(nil),                  // 124: fleetwave.v1.Source
+	(*PinStatus)(nil),               // 125: fleetwave.v1.PinStatus
+	(*ApplyServiceResponse)(nil),    // 126: fleetwave.v1.ApplyServiceResponse
+	(*OrderTarget)(nil),             // 127: fleetwave.v1.OrderTarget
+	(CanaryRun_Result)(0),           // 128: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
-	55,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
-	55,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
-	56,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
-	57,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
+	58,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
+	58,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
+	59,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
+	60,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
 	7,   // 4: fleetwave.v1.Command.stores_away:type_name -> fleetwave.v1.StoresAway
 	39,  // 5: fleetwave.v1.Command.receipt:type_name -> fleetwave.v1.OrderReceipt
-	58,  // 6: fleetwave.v1.Command.last_goal:type_name -> fleetwave.v1.Goal
+	61,  // 6: fleetwave.v1.Command.last_goal:type_name -> fleetwave.v1.Goal
 	2,   // 7: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
-	59,  // 8: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
+	62,  // 8: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
 	3,   // 9: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	57,  // 10: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	57,  // 11: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	60,  // 12: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	60,  // 10: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	60,  // 11: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	63,  // 12: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
 	5,   // 13: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	61,  // 14: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	62,  // 15: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
-	63,  // 16: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	64,  // 17: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	65,  // 18: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	66,  // 19: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	67,  // 20: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	67,  // 21: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	67,  // 22: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	68,  // 23: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
-	69,  // 24: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
-	70,  // 25: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
+	64,  // 14: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	65,  // 15: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
+	66,  // 16: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	67,  // 17: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	68,  // 18: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	69,  // 19: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	70,  // 20: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	70,  // 21: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	70,  // 22: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	71,  // 23: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
+	72,  // 24: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
+	73,  // 25: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
 	33,  // 26: fleetwave.v1.Command.rotate:type_name -> fleetwave.v1.Rotate
-	71,  // 27: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	74,  // 27: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
 	6,   // 28: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	72,  // 29: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
+	75,  // 29: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
 	8,   // 30: fleetwave.v1.Command.give_up_builds:type_name -> fleetwave.v1.GiveUpBuilds
-	73,  // 31: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	74,  // 32: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	76,  // 31: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	77,  // 32: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
 	9,   // 33: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
 	9,   // 34: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	75,  // 35: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	76,  // 36: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
-	76,  // 37: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
-	76,  // 38: fleetwave.v1.Command.accept_tip:type_name -> fleetwave.v1.CommitOrder
-	77,  // 39: fleetwave.v1.Command.follow_rollback:type_name -> fleetwave.v1.Done
-	77,  // 40: fleetwave.v1.Command.end_lingering:type_name -> fleetwave.v1.Done
-	78,  // 41: fleetwave.v1.Command.permit_run:type_name -> fleetwave.v1.SingleRun
-	79,  // 42: fleetwave.v1.Command.resolve:type_name -> fleetwave.v1.ResolveRequest
-	80,  // 43: fleetwave.v1.Command.pin:type_name -> fleetwave.v1.PinRequest
-	81,  // 44: fleetwave.v1.Command.unpin:type_name -> fleetwave.v1.UnpinRequest
-	82,  // 45: fleetwave.v1.Command.try:type_name -> fleetwave.v1.TryRequest
-	83,  // 46: fleetwave.v1.Command.report_tryout:type_name -> fleetwave.v1.TryoutReport
-	77,  // 47: fleetwave.v1.Command.start_tryout:type_name -> fleetwave.v1.Done
-	84,  // 48: fleetwave.v1.Command.hotfix:type_name -> fleetwave.v1.HotfixRequest
-	85,  // 49: fleetwave.v1.Command.report_hotfix:type_name -> fleetwave.v1.HotfixReport
-	86,  // 50: fleetwave.v1.Command.set_variables:type_name -> fleetwave.v1.SetVariablesRequest
-	87,  // 51: fleetwave.v1.Command.freeze_fleet:type_name -> fleetwave.v1.FreezeFleetRequest
-	88,  // 52: fleetwave.v1.Command.thaw_fleet:type_name -> fleetwave.v1.ThawFleetRequest
+	78,  // 35: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	79,  // 36: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
+	79,  // 37: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
+	79,  // 38: fleetwave.v1.Command.accept_tip:type_name -> fleetwave.v1.CommitOrder
+	80,  // 39: fleetwave.v1.Command.follow_rollback:type_name -> fleetwave.v1.Done
+	80,  // 40: fleetwave.v1.Command.end_lingering:type_name -> fleetwave.v1.Done
+	81,  // 41: fleetwave.v1.Command.permit_run:type_name -> fleetwave.v1.SingleRun
+	82,  // 42: fleetwave.v1.Command.resolve:type_name -> fleetwave.v1.ResolveRequest
+	83,  // 43: fleetwave.v1.Command.pin:type_name -> fleetwave.v1.PinRequest
+	84,  // 44: fleetwave.v1.Command.unpin:type_name -> fleetwave.v1.UnpinRequest
+	85,  // 45: fleetwave.v1.Command.try:type_name -> fleetwave.v1.TryRequest
+	86,  // 46: fleetwave.v1.Command.report_tryout:type_name -> fleetwave.v1.TryoutReport
+	80,  // 47: fleetwave.v1.Command.start_tryout:type_name -> fleetwave.v1.Done
+	87,  // 48: fleetwave.v1.Command.hotfix:type_name -> fleetwave.v1.HotfixRequest
+	88,  // 49: fleetwave.v1.Command.report_hotfix:type_name -> fleetwave.v1.HotfixReport
+	89,  // 50: fleetwave.v1.Command.set_variables:type_name -> fleetwave.v1.SetVariablesRequest
+	90,  // 51: fleetwave.v1.Command.freeze_fleet:type_name -> fleetwave.v1.FreezeFleetRequest
+	91,  // 52: fleetwave.v1.Command.thaw_fleet:type_name -> fleetwave.v1.ThawFleetRequest
 	42,  // 53: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
-	89,  // 54: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
+	92,  // 54: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
 	14,  // 55: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
-	90,  // 56: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	93,  // 56: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
 	29,  // 57: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
-	91,  // 58: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	94,  // 58: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
 	10,  // 59: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
 	11,  // 60: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
 	12,  // 61: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
 	16,  // 62: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
 	14,  // 63: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	92,  // 64: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	93,  // 65: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	94,  // 66: fleetwave.v1.Command.restart:type_name -> fleetwave.v1.RestartRequest
-	95,  // 67: fleetwave.v1.Command.begin_restart:type_name -> fleetwave.v1.BeginRestart
-	96,  // 68: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	95,  // 64: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	96,  // 65: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	97,  // 66: fleetwave.v1.Command.restart:type_name -> fleetwave.v1.RestartRequest
+	98,  // 67: fleetwave.v1.Command.begin_restart:type_name -> fleetwave.v1.BeginRestart
+	99,  // 68: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
 	17,  // 69: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
 	18,  // 70: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
 	19,  // 71: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	97,  // 72: fleetwave.v1.Command.change_turns:type_name -> fleetwave.v1.ChangeTurns
-	98,  // 73: fleetwave.v1.Command.note_hosts:type_name -> fleetwave.v1.HostNotes
+	100, // 72: fleetwave.v1.Command.change_turns:type_name -> fleetwave.v1.ChangeTurns
+	101, // 73: fleetwave.v1.Command.note_hosts:type_name -> fleetwave.v1.HostNotes
 	15,  // 74: fleetwave.v1.Command.review_exclusions:type_name -> fleetwave.v1.ReviewExclusions
 	35,  // 75: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
-	57,  // 76: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	99,  // 77: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	60,  // 76: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	102, // 77: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
 	32,  // 78: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	77,  // 79: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	77,  // 80: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
+	80,  // 79: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	80,  // 80: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
 	44,  // 81: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
 	13,  // 82: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
-	57,  // 83: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	59,  // 84: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	60,  // 83: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	62,  // 84: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
 	4,   // 85: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	57,  // 86: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	100, // 87: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	55,  // 88: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	101, // 89: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	48,  // 90: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
-	55,  // 91: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	60,  // 86: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	103, // 87: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	58,  // 88: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	104, // 89: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	50,  // 90: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	58,  // 91: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
 	45,  // 92: fleetwave.v1.OpenWave.baseline:type_name -> fleetwave.v1.Baseline
-	49,  // 93: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	102, // 94: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	50,  // 95: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	51,  // 96: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	51,  // 93: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	105, // 94: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	52,  // 95: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	53,  // 96: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
 	18,  // 97: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	52,  // 98: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	55,  // 99: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	55,  // 100: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	103, // 101: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	104, // 102: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	54,  // 98: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	58,  // 99: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	58,  // 100: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	106, // 101: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	107, // 102: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
 	0,   // 103: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	55,  // 104: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	57,  // 105: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 106: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	59,  // 107: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	24,  // 108: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	39,  // 109: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	105, // 110: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	105, // 111: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	69,  // 112: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	106, // 113: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	7,   // 114: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
-	40,  // 115: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	107, // 116: fleetwave.v1.Snapshot.fleet_freezes:type_name -> fleetwave.v1.FleetFreeze
-	108, // 117: fleetwave.v1.ServiceRecord.due_rollback:type_name -> fleetwave.v1.DueRollback
-	109, // 118: fleetwave.v1.ServiceRecord.lingering:type_name -> fleetwave.v1.Lingering
-	78,  // 119: fleetwave.v1.ServiceRecord.single_run:type_name -> fleetwave.v1.SingleRun
-	110, // 120: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
-	66,  // 121: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	58,  // 122: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	44,  // 123: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
-	45,  // 124: fleetwave.v1.ServiceRecord.baselines:type_name -> fleetwave.v1.Baseline
-	47,  // 125: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
-	111, // 126: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	112, // 127: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	113, // 128: fleetwave.v1.ServiceRecord.restart:type_name -> fleetwave.v1.Restart
-	72,  // 129: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	38,  // 130: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	114, // 131: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	9,   // 132: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	43,  // 133: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
-	26,  // 134: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
-	27,  // 135: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
-	53,  // 136: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	36,  // 137: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	36,  // 138: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
-	22,  // 139: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	35,  // 140: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	21,  // 141: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	115, // 142: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	20,  // 143: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	116, // 144: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	34,  // 145: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	30,  // 146: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	28,  // 147: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	28,  // 148: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
-	41,  // 149: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	103, // 150: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
-	37,  // 151: fleetwave.v1.ServiceRecord.pins:type_name -> fleetwave.v1.Pin
-	110, // 152: fleetwave.v1.ServiceRecord.deferred_releases:type_name -> fleetwave.v1.Release
-	117, // 153: fleetwave.v1.ServiceRecord.hotfixes:type_name -> fleetwave.v1.Hotfix
-	118, // 154: fleetwave.v1.ServiceRecord.delivery:type_name -> fleetwave.v1.DeliverySums
-	25,  // 155: fleetwave.v1.ServiceRecord.tryouts:type_name -> fleetwave.v1.TryoutRecord
-	119, // 156: fleetwave.v1.TryoutRecord.tryout:type_name -> fleetwave.v1.Tryout
-	82,  // 157: fleetwave.v1.TryoutRecord.order:type_name -> fleetwave.v1.TryRequest
-	24,  // 158: fleetwave.v1.TryoutRecord.track:type_name -> fleetwave.v1.ServiceRecord
-	66,  // 159: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
-	110, // 160: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	120, // 161: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	69,  // 162: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
-	121, // 163: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
-	54,  // 164: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	120, // 165: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	110, // 166: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	31,  // 167: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	110, // 168: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	110, // 169: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	55,  // 170: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	115, // 171: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	116, // 172: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	114, // 173: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
-	114, // 174: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
-	122, // 175: fleetwave.v1.Notice.pin:type_name -> fleetwave.v1.PinStatus
-	119, // 176: fleetwave.v1.Notice.tryout:type_name -> fleetwave.v1.Tryout
-	110, // 177: fleetwave.v1.Pin.release:type_name -> fleetwave.v1.Release
-	55,  // 178: fleetwave.v1.Pin.since:type_name -> fleetwave.v1.Stamp
-	102, // 179: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	55,  // 180: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	123, // 181: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
-	57,  // 182: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
-	124, // 183: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
-	114, // 184: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	55,  // 185: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
-	46,  // 186: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
-	125, // 187: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	115, // 188: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	110, // 189: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	190, // [190:190] is the sub-list for method output_type
-	190, // [190:190] is the sub-list for method input_type
-	190, // [190:190] is the sub-list for extension type_name
-	190, // [190:190] is the sub-list for extension extendee
-	0,   // [0:190] is the sub-list for field type_name
+	49,  // 104: fleetwave.v1.SettingsChange.edits:type_name -> fleetwave.v1.VariableEdit
+	58,  // 105: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	60,  // 106: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 107: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	62,  // 108: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	24,  // 109: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	39,  // 110: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	108, // 111: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	108, // 112: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	72,  // 113: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	109, // 114: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	7,   // 115: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
+	40,  // 116: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	110, // 117: fleetwave.v1.Snapshot.fleet_freezes:type_name -> fleetwave.v1.FleetFreeze
+	111, // 118: fleetwave.v1.ServiceRecord.due_rollback:type_name -> fleetwave.v1.DueRollback
+	112, // 119: fleetwave.v1.ServiceRecord.lingering:type_name -> fleetwave.v1.Lingering
+	81,  // 120: fleetwave.v1.ServiceRecord.single_run:type_name -> fleetwave.v1.SingleRun
+	113, // 121: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
+	69,  // 122: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	61,  // 123: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	44,  // 124: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
+	45,  // 125: fleetwave.v1.ServiceRecord.baselines:type_name -> fleetwave.v1.Baseline
+	47,  // 126: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
+	114, // 127: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	115, // 128: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	116, // 129: fleetwave.v1.ServiceRecord.restart:type_name -> fleetwave.v1.Restart
+	75,  // 130: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	38,  // 131: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	117, // 132: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	9,   // 133: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	43,  // 134: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
+	26,  // 135: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
+	27,  // 136: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
+	55,  // 137: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	36,  // 138: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	36,  // 139: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
+	22,  // 140: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	35,  // 141: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	21,  // 142: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	118, // 143: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	20,  // 144: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	119, // 145: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	34,  // 146: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	30,  // 147: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	28,  // 148: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	28,  // 149: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
+	41,  // 150: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	106, // 151: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
+	37,  // 152: fleetwave.v1.ServiceRecord.pins:type_name -> fleetwave.v1.Pin
+	113, // 153: fleetwave.v1.ServiceRecord.deferred_releases:type_name -> fleetwave.v1.Release
+	120, // 154: fleetwave.v1.ServiceRecord.hotfixes:type_name -> fleetwave.v1.Hotfix
+	121, // 155: fleetwave.v1.ServiceRecord.delivery:type_name -> fleetwave.v1.DeliverySums
+	25,  // 156: fleetwave.v1.ServiceRecord.tryouts:type_name -> fleetwave.v1.TryoutRecord
+	122, // 157: fleetwave.v1.TryoutRecord.tryout:type_name -> fleetwave.v1.Tryout
+	85,  // 158: fleetwave.v1.TryoutRecord.order:type_name -> fleetwave.v1.TryRequest
+	24,  // 159: fleetwave.v1.TryoutRecord.track:type_name -> fleetwave.v1.ServiceRecord
+	69,  // 160: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
+	113, // 161: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	123, // 162: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	72,  // 163: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
+	124, // 164: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
+	56,  // 165: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	123, // 166: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	113, // 167: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	31,  // 168: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	113, // 169: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	113, // 170: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	58,  // 171: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	118, // 172: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	119, // 173: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	117, // 174: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
+	117, // 175: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
+	125, // 176: fleetwave.v1.Notice.pin:type_name -> fleetwave.v1.PinStatus
+	122, // 177: fleetwave.v1.Notice.tryout:type_name -> fleetwave.v1.Tryout
+	113, // 178: fleetwave.v1.Pin.release:type_name -> fleetwave.v1.Release
+	58,  // 179: fleetwave.v1.Pin.since:type_name -> fleetwave.v1.Stamp
+	48,  // 180: fleetwave.v1.Pin.claims:type_name -> fleetwave.v1.PinClaim
+	105, // 181: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	58,  // 182: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	126, // 183: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
+	60,  // 184: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
+	127, // 185: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
+	117, // 186: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	58,  // 187: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
+	46,  // 188: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
+	57,  // 189: fleetwave.v1.VariableEdit.set:type_name -> fleetwave.v1.VariableEdit.SetEntry
+	128, // 190: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	118, // 191: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	113, // 192: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	193, // [193:193] is the sub-list for method output_type
+	193, // [193:193] is the sub-list for method input_type
+	193, // [193:193] is the sub-list for extension type_name
+	193, // [193:193] is the sub-list for extension extendee
+	0,   // [0:193] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -7816,7 +8023,7 @@ func file_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   54,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -150,8 +150,12 @@ type HostDrain struct {
 	By     string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`
 	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// When it ends by itself, on the fleet's clock and on the wall's. Both are zero if only an order ends it.
-	UntilFleetMs  int64 `protobuf:"varint,3,opt,name=until_fleet_ms,json=untilFleetMs,proto3" json:"until_fleet_ms,omitempty"`
-	UntilUnixMs   int64 `protobuf:"varint,4,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"`
+	UntilFleetMs int64 `protobuf:"varint,3,opt,name=until_fleet_ms,json=untilFleetMs,proto3" json:"until_fleet_ms,omitempty"`
+	UntilUnixMs  int64 `protobuf:"varint,4,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"`
+	// The other operators' drains of the host. None lasts longer than this one.
+	Others []*HostDrain `protobuf:"bytes,11100,rep,name=others,proto3" json:"others,omitempty"`
+	// Another operator has drained the host too, at some time during this drain. Only its author ends it then, or an order with all.
+	Shared        bool `protobuf:"varint,11101,opt,name=shared,proto3" json:"shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +216,20 @@ func (x *HostDrain) GetUntilUnixMs() int64 {
 		return x.UntilUnixMs
 	}
 	return 0
+}
+
+func (x *HostDrain) GetOthers() []*HostDrain {
+	if x != nil {
+		return x.Others
+	}
+	return nil
+}
+
+func (x *HostDrain) GetShared() bool {
+	if x != nil {
+		return x.Shared
+	}
+	return false
 }
 
 // How the front tells load balancers whether to send clients.
@@ -467,12 +485,14 @@ const file_shards_proto_rawDesc = "" +
 	"\x05defer\x18\x01 \x01(\fR\x05defer\x12\x16\n" +
 	"\x06resume\x18\x02 \x01(\fR\x06resume\x12\x14\n" +
 	"\x05drain\x18\x03 \x01(\fR\x05drain\x12\x18\n" +
-	"\aundrain\x18\x04 \x01(\fR\aundrain\"}\n" +
+	"\aundrain\x18\x04 \x01(\fR\aundrain\"\xc8\x01\n" +
 	"\tHostDrain\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12$\n" +
 	"\x0euntil_fleet_ms\x18\x03 \x01(\x03R\funtilFleetMs\x12\"\n" +
-	"\runtil_unix_ms\x18\x04 \x01(\x03R\vuntilUnixMs\"8\n" +
+	"\runtil_unix_ms\x18\x04 \x01(\x03R\vuntilUnixMs\x120\n" +
+	"\x06others\x18\xdcV \x03(\v2\x17.fleetwave.v1.HostDrainR\x06others\x12\x17\n" +
+	"\x06shared\x18\xddV \x01(\bR\x06shared\"8\n" +
 	"\tAdvertise\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x17\n" +
 	"\alead_ms\x18\x02 \x01(\x03R\x06leadMs\"U\n" +
@@ -516,13 +536,14 @@ var file_shards_proto_goTypes = []any{
 	nil,                           // 7: fleetwave.v1.Endpoint.LabelsEntry
 }
 var file_shards_proto_depIdxs = []int32{
-	6, // 0: fleetwave.v1.ListEndpointsResponse.endpoints:type_name -> fleetwave.v1.Endpoint
-	7, // 1: fleetwave.v1.Endpoint.labels:type_name -> fleetwave.v1.Endpoint.LabelsEntry
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: fleetwave.v1.HostDrain.others:type_name -> fleetwave.v1.HostDrain
+	6, // 1: fleetwave.v1.ListEndpointsResponse.endpoints:type_name -> fleetwave.v1.Endpoint
+	7, // 2: fleetwave.v1.Endpoint.labels:type_name -> fleetwave.v1.Endpoint.LabelsEntry
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_shards_proto_init() }

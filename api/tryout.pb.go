@@ -168,7 +168,9 @@ type Tryout struct {
 	Healthy             uint32 `protobuf:"varint,14,opt,name=healthy,proto3" json:"healthy,omitempty"`
 	Traffic             string `protobuf:"bytes,15,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// Only in a status: it has ended, and its hosts have yet to follow the service's rollouts again.
-	HoldsHosts    bool `protobuf:"varint,16,opt,name=holds_hosts,json=holdsHosts,proto3" json:"holds_hosts,omitempty"`
+	HoldsHosts bool `protobuf:"varint,16,opt,name=holds_hosts,json=holdsHosts,proto3" json:"holds_hosts,omitempty"`
+	// Its author had the right to order it only from the file's try.by.
+	ByList        bool `protobuf:"varint,11100,opt,name=by_list,json=byList,proto3" json:"by_list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +324,13 @@ func (x *Tryout) GetHoldsHosts() bool {
 	return false
 }
 
+func (x *Tryout) GetByList() bool {
+	if x != nil {
+		return x.ByList
+	}
+	return false
+}
+
 // A builder's word on a tryout: first its commit, and then that commit with its build. Or at any time why it has none.
 type TryoutReport struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -424,7 +433,7 @@ const file_tryout_proto_rawDesc = "" +
 	"\ftryout.proto\x12\ffleetwave.v1\"5\n" +
 	"\tTryPolicy\x12\x0e\n" +
 	"\x02by\x18\x01 \x03(\tR\x02by\x12\x18\n" +
-	"\asecrets\x18\x02 \x01(\bR\asecrets\"\xfc\x04\n" +
+	"\asecrets\x18\x02 \x01(\bR\asecrets\"\x96\x05\n" +
 	"\x06Tryout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03ref\x18\x02 \x01(\tR\x03ref\x12\x0e\n" +
@@ -446,7 +455,8 @@ const file_tryout_proto_rawDesc = "" +
 	"\ahealthy\x18\x0e \x01(\rR\ahealthy\x12\x18\n" +
 	"\atraffic\x18\x0f \x01(\tR\atraffic\x12\x1f\n" +
 	"\vholds_hosts\x18\x10 \x01(\bR\n" +
-	"holdsHosts\"\x8f\x01\n" +
+	"holdsHosts\x12\x18\n" +
+	"\aby_list\x18\xdcV \x01(\bR\x06byList\"\x8f\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eSTATE_BUILDING\x10\x01\x12\x11\n" +
