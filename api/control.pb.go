@@ -4038,8 +4038,10 @@ type PinRequest struct {
 	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Service string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
 	// The pin has the service's hosts that match now, except its canaries. The labels name, region and rack may be used.
-	Hosts         *Selector `protobuf:"bytes,3,opt,name=hosts,proto3" json:"hosts,omitempty"`
-	Reason        string    `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	Hosts  *Selector `protobuf:"bytes,3,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	Reason string    `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Go ahead even if most hosts of a stage would then be out of the count.
+	Confirmed     bool `protobuf:"varint,11400,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4100,6 +4102,13 @@ func (x *PinRequest) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *PinRequest) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
 }
 
 type TryRequest struct {
@@ -5653,7 +5662,7 @@ type ChangeNodeRequest struct {
 	Hosts *Selector `protobuf:"bytes,9300,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	// For ACTION_EXCLUDE: only ACTION_INCLUDE ends the exclusion. Otherwise it also ends once a host has been away and is back.
 	UntilIncluded bool `protobuf:"varint,9301,opt,name=until_included,json=untilIncluded,proto3" json:"until_included,omitempty"`
-	// For ACTION_EXCLUDE with hosts: go ahead even if most of some service's hosts would then be out of the count.
+	// For ACTION_EXCLUDE: go ahead even if most hosts of some service, or of one of its stages, would then be out of the count.
 	Confirmed bool `protobuf:"varint,9302,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	// For ACTION_DRAIN: if set, the drain ends by itself this long after the order.
 	ForMs int64 `protobuf:"varint,10500,opt,name=for_ms,json=forMs,proto3" json:"for_ms,omitempty"`
@@ -10969,13 +10978,14 @@ const file_control_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\tR\x06commit\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"~\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\x9d\x01\n" +
 	"\n" +
 	"PinRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12,\n" +
 	"\x05hosts\x18\x03 \x01(\v2\x16.fleetwave.v1.SelectorR\x05hosts\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xf1\x01\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x1d\n" +
+	"\tconfirmed\x18\x88Y \x01(\bR\tconfirmed\"\xf1\x01\n" +
 	"\n" +
 	"TryRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +

@@ -268,7 +268,7 @@ func (x Node_ExclusionEnds) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Node_ExclusionEnds.Descriptor instead.
 func (Node_ExclusionEnds) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{2, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{3, 0}
 }
 
 type Source_OnCulprit int32
@@ -320,7 +320,7 @@ func (x Source_OnCulprit) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Source_OnCulprit.Descriptor instead.
 func (Source_OnCulprit) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{14, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // What builders do about files that git keeps outside the repository.
@@ -372,7 +372,7 @@ func (x Source_External) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Source_External.Descriptor instead.
 func (Source_External) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{14, 1}
+	return file_fleet_proto_rawDescGZIP(), []int{15, 1}
 }
 
 type Run_Front int32
@@ -435,7 +435,7 @@ func (x Run_Front) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Front.Descriptor instead.
 func (Run_Front) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{16, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type Run_Replace int32
@@ -483,7 +483,7 @@ func (x Run_Replace) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Replace.Descriptor instead.
 func (Run_Replace) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{16, 1}
+	return file_fleet_proto_rawDescGZIP(), []int{17, 1}
 }
 
 type Run_Runtime int32
@@ -530,7 +530,7 @@ func (x Run_Runtime) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Runtime.Descriptor instead.
 func (Run_Runtime) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{16, 2}
+	return file_fleet_proto_rawDescGZIP(), []int{17, 2}
 }
 
 // What a program may do with the folder that it gets as $HOME.
@@ -587,7 +587,7 @@ func (x Run_Home) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Run_Home.Descriptor instead.
 func (Run_Home) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{16, 3}
+	return file_fleet_proto_rawDescGZIP(), []int{17, 3}
 }
 
 type CanaryRun_Result int32
@@ -642,7 +642,7 @@ func (x CanaryRun_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CanaryRun_Result.Descriptor instead.
 func (CanaryRun_Result) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{29, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{30, 0}
 }
 
 type Build_Readiness int32
@@ -696,7 +696,7 @@ func (x Build_Readiness) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Build_Readiness.Descriptor instead.
 func (Build_Readiness) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{33, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{34, 0}
 }
 
 type Stage_Priority int32
@@ -752,7 +752,7 @@ func (x Stage_Priority) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Stage_Priority.Descriptor instead.
 func (Stage_Priority) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{35, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{36, 0}
 }
 
 type Incident_Kind int32
@@ -802,7 +802,7 @@ func (x Incident_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Incident_Kind.Descriptor instead.
 func (Incident_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{45, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{46, 0}
 }
 
 type Proposal_State int32
@@ -860,7 +860,7 @@ func (x Proposal_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Proposal_State.Descriptor instead.
 func (Proposal_State) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{51, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{52, 0}
 }
 
 type Round_Outcome int32
@@ -915,7 +915,7 @@ func (x Round_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Round_Outcome.Descriptor instead.
 func (Round_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{57, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{58, 0}
 }
 
 type Hold_Reason int32
@@ -976,7 +976,7 @@ func (x Hold_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Hold_Reason.Descriptor instead.
 func (Hold_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{58, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{59, 0}
 }
 
 // Why a commit is not left out, so that the train waits for it.
@@ -1042,7 +1042,7 @@ func (x Hold_Guard) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Hold_Guard.Descriptor instead.
 func (Hold_Guard) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{58, 1}
+	return file_fleet_proto_rawDescGZIP(), []int{59, 1}
 }
 
 // A message under the fleet's signature. The signature covers the message's type too.
@@ -1171,6 +1171,67 @@ func (x *Stamp) GetClockRun() uint32 {
 	return 0
 }
 
+// One order that keeps a host out of the count.
+type Exclusion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	By            string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Ends          Node_ExclusionEnds     `protobuf:"varint,3,opt,name=ends,proto3,enum=fleetwave.v1.Node_ExclusionEnds" json:"ends,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Exclusion) Reset() {
+	*x = Exclusion{}
+	mi := &file_fleet_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Exclusion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Exclusion) ProtoMessage() {}
+
+func (x *Exclusion) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Exclusion.ProtoReflect.Descriptor instead.
+func (*Exclusion) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Exclusion) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Exclusion) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Exclusion) GetEnds() Node_ExclusionEnds {
+	if x != nil {
+		return x.Ends
+	}
+	return Node_EXCLUSION_ENDS_UNSPECIFIED
+}
+
 // Anything that holds a certificate: a host, a server of Fleetwave's own, or an operator.
 type Node struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1188,7 +1249,11 @@ type Node struct {
 	// Set while an operator keeps the host out of the count.
 	ExcludedBecause string             `protobuf:"bytes,10,opt,name=excluded_because,json=excludedBecause,proto3" json:"excluded_because,omitempty"`
 	ExclusionEnds   Node_ExclusionEnds `protobuf:"varint,9300,opt,name=exclusion_ends,json=exclusionEnds,proto3,enum=fleetwave.v1.Node_ExclusionEnds" json:"exclusion_ends,omitempty"`
-	Retired         bool               `protobuf:"varint,11,opt,name=retired,proto3" json:"retired,omitempty"`
+	// Each operator's exclusion, while there are several. The two fields above then sum them up.
+	Exclusions []*Exclusion `protobuf:"bytes,11400,rep,name=exclusions,proto3" json:"exclusions,omitempty"`
+	// Who has ordered the exclusion, while there is only one. It is empty for an order from before version 0.6.
+	ExcludedBy string `protobuf:"bytes,11401,opt,name=excluded_by,json=excludedBy,proto3" json:"excluded_by,omitempty"`
+	Retired    bool   `protobuf:"varint,11,opt,name=retired,proto3" json:"retired,omitempty"`
 	// Set when the node was read from a certificate: the generation of the fleet's keys that issued it.
 	Generation uint32 `protobuf:"varint,20,opt,name=generation,proto3" json:"generation,omitempty"`
 	// An operator has allowed this host to retire itself, and it has done so.
@@ -1211,7 +1276,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_fleet_proto_msgTypes[2]
+	mi := &file_fleet_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1288,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[2]
+	mi := &file_fleet_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1301,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{2}
+	return file_fleet_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Node) GetName() string {
@@ -1316,6 +1381,20 @@ func (x *Node) GetExclusionEnds() Node_ExclusionEnds {
 	return Node_EXCLUSION_ENDS_UNSPECIFIED
 }
 
+func (x *Node) GetExclusions() []*Exclusion {
+	if x != nil {
+		return x.Exclusions
+	}
+	return nil
+}
+
+func (x *Node) GetExcludedBy() string {
+	if x != nil {
+		return x.ExcludedBy
+	}
+	return ""
+}
+
 func (x *Node) GetRetired() bool {
 	if x != nil {
 		return x.Retired
@@ -1390,7 +1469,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_fleet_proto_msgTypes[3]
+	mi := &file_fleet_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1481,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[3]
+	mi := &file_fleet_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1494,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{3}
+	return file_fleet_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Scope) GetEverywhere() Role {
@@ -1444,7 +1523,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_fleet_proto_msgTypes[4]
+	mi := &file_fleet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1535,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[4]
+	mi := &file_fleet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1548,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{4}
+	return file_fleet_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Session) GetVouchedUntilUnixS() int64 {
@@ -1521,7 +1600,7 @@ type MemberList struct {
 
 func (x *MemberList) Reset() {
 	*x = MemberList{}
-	mi := &file_fleet_proto_msgTypes[5]
+	mi := &file_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1612,7 @@ func (x *MemberList) String() string {
 func (*MemberList) ProtoMessage() {}
 
 func (x *MemberList) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[5]
+	mi := &file_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1625,7 @@ func (x *MemberList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberList.ProtoReflect.Descriptor instead.
 func (*MemberList) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{5}
+	return file_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MemberList) GetVersion() uint64 {
@@ -1657,7 +1736,7 @@ type SerialRange struct {
 
 func (x *SerialRange) Reset() {
 	*x = SerialRange{}
-	mi := &file_fleet_proto_msgTypes[6]
+	mi := &file_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1748,7 @@ func (x *SerialRange) String() string {
 func (*SerialRange) ProtoMessage() {}
 
 func (x *SerialRange) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[6]
+	mi := &file_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1761,7 @@ func (x *SerialRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SerialRange.ProtoReflect.Descriptor instead.
 func (*SerialRange) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{6}
+	return file_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SerialRange) GetFirst() uint64 {
@@ -1716,7 +1795,7 @@ type Keys struct {
 
 func (x *Keys) Reset() {
 	*x = Keys{}
-	mi := &file_fleet_proto_msgTypes[7]
+	mi := &file_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1807,7 @@ func (x *Keys) String() string {
 func (*Keys) ProtoMessage() {}
 
 func (x *Keys) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[7]
+	mi := &file_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1820,7 @@ func (x *Keys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keys.ProtoReflect.Descriptor instead.
 func (*Keys) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{7}
+	return file_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Keys) GetGeneration() uint32 {
@@ -1797,7 +1876,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_fleet_proto_msgTypes[8]
+	mi := &file_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1888,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[8]
+	mi := &file_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1901,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{8}
+	return file_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Envelope) GetPublicKey() []byte {
@@ -1853,7 +1932,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_fleet_proto_msgTypes[9]
+	mi := &file_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +1944,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[9]
+	mi := &file_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +1957,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{9}
+	return file_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Limits) GetHostMbit() float64 {
@@ -1920,7 +1999,7 @@ type WanLimit struct {
 
 func (x *WanLimit) Reset() {
 	*x = WanLimit{}
-	mi := &file_fleet_proto_msgTypes[10]
+	mi := &file_fleet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2011,7 @@ func (x *WanLimit) String() string {
 func (*WanLimit) ProtoMessage() {}
 
 func (x *WanLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[10]
+	mi := &file_fleet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2024,7 @@ func (x *WanLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WanLimit.ProtoReflect.Descriptor instead.
 func (*WanLimit) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{10}
+	return file_fleet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WanLimit) GetRegionA() string {
@@ -1998,7 +2077,7 @@ type Service struct {
 
 func (x *Service) Reset() {
 	*x = Service{}
-	mi := &file_fleet_proto_msgTypes[11]
+	mi := &file_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2089,7 @@ func (x *Service) String() string {
 func (*Service) ProtoMessage() {}
 
 func (x *Service) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[11]
+	mi := &file_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2102,7 @@ func (x *Service) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Service.ProtoReflect.Descriptor instead.
 func (*Service) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{11}
+	return file_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Service) GetName() string {
@@ -2127,7 +2206,7 @@ type RolloutStage struct {
 
 func (x *RolloutStage) Reset() {
 	*x = RolloutStage{}
-	mi := &file_fleet_proto_msgTypes[12]
+	mi := &file_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2218,7 @@ func (x *RolloutStage) String() string {
 func (*RolloutStage) ProtoMessage() {}
 
 func (x *RolloutStage) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[12]
+	mi := &file_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2231,7 @@ func (x *RolloutStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RolloutStage.ProtoReflect.Descriptor instead.
 func (*RolloutStage) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{12}
+	return file_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RolloutStage) GetName() string {
@@ -2206,7 +2285,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_fleet_proto_msgTypes[13]
+	mi := &file_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2218,7 +2297,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[13]
+	mi := &file_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2231,7 +2310,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{13}
+	return file_fleet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Window) GetDays() []uint32 {
@@ -2304,7 +2383,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_fleet_proto_msgTypes[14]
+	mi := &file_fleet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2395,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[14]
+	mi := &file_fleet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2408,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{14}
+	return file_fleet_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Source) GetRepository() string {
@@ -2495,7 +2574,7 @@ type Forge struct {
 
 func (x *Forge) Reset() {
 	*x = Forge{}
-	mi := &file_fleet_proto_msgTypes[15]
+	mi := &file_fleet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2586,7 @@ func (x *Forge) String() string {
 func (*Forge) ProtoMessage() {}
 
 func (x *Forge) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[15]
+	mi := &file_fleet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2599,7 @@ func (x *Forge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forge.ProtoReflect.Descriptor instead.
 func (*Forge) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{15}
+	return file_fleet_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Forge) GetKind() string {
@@ -2627,7 +2706,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_fleet_proto_msgTypes[16]
+	mi := &file_fleet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2639,7 +2718,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[16]
+	mi := &file_fleet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2652,7 +2731,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{16}
+	return file_fleet_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Run) GetCommand() []string {
@@ -2859,7 +2938,7 @@ type Port struct {
 
 func (x *Port) Reset() {
 	*x = Port{}
-	mi := &file_fleet_proto_msgTypes[17]
+	mi := &file_fleet_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +2950,7 @@ func (x *Port) String() string {
 func (*Port) ProtoMessage() {}
 
 func (x *Port) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[17]
+	mi := &file_fleet_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +2963,7 @@ func (x *Port) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Port.ProtoReflect.Descriptor instead.
 func (*Port) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{17}
+	return file_fleet_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Port) GetListen() string {
@@ -2922,7 +3001,7 @@ type Resources struct {
 
 func (x *Resources) Reset() {
 	*x = Resources{}
-	mi := &file_fleet_proto_msgTypes[18]
+	mi := &file_fleet_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +3013,7 @@ func (x *Resources) String() string {
 func (*Resources) ProtoMessage() {}
 
 func (x *Resources) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[18]
+	mi := &file_fleet_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3026,7 @@ func (x *Resources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resources.ProtoReflect.Descriptor instead.
 func (*Resources) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{18}
+	return file_fleet_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Resources) GetMemoryBytes() int64 {
@@ -2983,7 +3062,7 @@ type Override struct {
 
 func (x *Override) Reset() {
 	*x = Override{}
-	mi := &file_fleet_proto_msgTypes[19]
+	mi := &file_fleet_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2995,7 +3074,7 @@ func (x *Override) String() string {
 func (*Override) ProtoMessage() {}
 
 func (x *Override) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[19]
+	mi := &file_fleet_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3008,7 +3087,7 @@ func (x *Override) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Override.ProtoReflect.Descriptor instead.
 func (*Override) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{19}
+	return file_fleet_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Override) GetHosts() *Selector {
@@ -3047,7 +3126,7 @@ type SecretRef struct {
 
 func (x *SecretRef) Reset() {
 	*x = SecretRef{}
-	mi := &file_fleet_proto_msgTypes[20]
+	mi := &file_fleet_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +3138,7 @@ func (x *SecretRef) String() string {
 func (*SecretRef) ProtoMessage() {}
 
 func (x *SecretRef) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[20]
+	mi := &file_fleet_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3072,7 +3151,7 @@ func (x *SecretRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretRef.ProtoReflect.Descriptor instead.
 func (*SecretRef) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{20}
+	return file_fleet_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SecretRef) GetName() string {
@@ -3121,7 +3200,7 @@ type Health struct {
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3212,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[21]
+	mi := &file_fleet_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3225,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{21}
+	return file_fleet_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Health) GetHttpPath() string {
@@ -3208,7 +3287,7 @@ type Selector struct {
 
 func (x *Selector) Reset() {
 	*x = Selector{}
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3220,7 +3299,7 @@ func (x *Selector) String() string {
 func (*Selector) ProtoMessage() {}
 
 func (x *Selector) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[22]
+	mi := &file_fleet_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3233,7 +3312,7 @@ func (x *Selector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selector.ProtoReflect.Descriptor instead.
 func (*Selector) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{22}
+	return file_fleet_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Selector) GetLabels() map[string]*Values {
@@ -3252,7 +3331,7 @@ type Values struct {
 
 func (x *Values) Reset() {
 	*x = Values{}
-	mi := &file_fleet_proto_msgTypes[23]
+	mi := &file_fleet_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3264,7 +3343,7 @@ func (x *Values) String() string {
 func (*Values) ProtoMessage() {}
 
 func (x *Values) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[23]
+	mi := &file_fleet_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3277,7 +3356,7 @@ func (x *Values) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Values.ProtoReflect.Descriptor instead.
 func (*Values) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{23}
+	return file_fleet_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Values) GetAnyOf() []string {
@@ -3322,7 +3401,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_fleet_proto_msgTypes[24]
+	mi := &file_fleet_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3334,7 +3413,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[24]
+	mi := &file_fleet_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3347,7 +3426,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{24}
+	return file_fleet_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Policy) GetWavesPercent() []float64 {
@@ -3466,7 +3545,7 @@ type Amount struct {
 
 func (x *Amount) Reset() {
 	*x = Amount{}
-	mi := &file_fleet_proto_msgTypes[25]
+	mi := &file_fleet_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3478,7 +3557,7 @@ func (x *Amount) String() string {
 func (*Amount) ProtoMessage() {}
 
 func (x *Amount) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[25]
+	mi := &file_fleet_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3491,7 +3570,7 @@ func (x *Amount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amount.ProtoReflect.Descriptor instead.
 func (*Amount) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{25}
+	return file_fleet_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Amount) GetHosts() uint32 {
@@ -3519,7 +3598,7 @@ type IgnoreSilent struct {
 
 func (x *IgnoreSilent) Reset() {
 	*x = IgnoreSilent{}
-	mi := &file_fleet_proto_msgTypes[26]
+	mi := &file_fleet_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3531,7 +3610,7 @@ func (x *IgnoreSilent) String() string {
 func (*IgnoreSilent) ProtoMessage() {}
 
 func (x *IgnoreSilent) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[26]
+	mi := &file_fleet_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3544,7 +3623,7 @@ func (x *IgnoreSilent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IgnoreSilent.ProtoReflect.Descriptor instead.
 func (*IgnoreSilent) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{26}
+	return file_fleet_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *IgnoreSilent) GetAfterMs() int64 {
@@ -3572,7 +3651,7 @@ type IgnoreSlow struct {
 
 func (x *IgnoreSlow) Reset() {
 	*x = IgnoreSlow{}
-	mi := &file_fleet_proto_msgTypes[27]
+	mi := &file_fleet_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3584,7 +3663,7 @@ func (x *IgnoreSlow) String() string {
 func (*IgnoreSlow) ProtoMessage() {}
 
 func (x *IgnoreSlow) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[27]
+	mi := &file_fleet_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3597,7 +3676,7 @@ func (x *IgnoreSlow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IgnoreSlow.ProtoReflect.Descriptor instead.
 func (*IgnoreSlow) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{27}
+	return file_fleet_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *IgnoreSlow) GetAfterMs() int64 {
@@ -3628,7 +3707,7 @@ type Canaries struct {
 
 func (x *Canaries) Reset() {
 	*x = Canaries{}
-	mi := &file_fleet_proto_msgTypes[28]
+	mi := &file_fleet_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3640,7 +3719,7 @@ func (x *Canaries) String() string {
 func (*Canaries) ProtoMessage() {}
 
 func (x *Canaries) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[28]
+	mi := &file_fleet_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3653,7 +3732,7 @@ func (x *Canaries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Canaries.ProtoReflect.Descriptor instead.
 func (*Canaries) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{28}
+	return file_fleet_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Canaries) GetHosts() *Selector {
@@ -3733,7 +3812,7 @@ type CanaryRun struct {
 
 func (x *CanaryRun) Reset() {
 	*x = CanaryRun{}
-	mi := &file_fleet_proto_msgTypes[29]
+	mi := &file_fleet_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3745,7 +3824,7 @@ func (x *CanaryRun) String() string {
 func (*CanaryRun) ProtoMessage() {}
 
 func (x *CanaryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[29]
+	mi := &file_fleet_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3758,7 +3837,7 @@ func (x *CanaryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CanaryRun.ProtoReflect.Descriptor instead.
 func (*CanaryRun) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{29}
+	return file_fleet_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CanaryRun) GetId() string {
@@ -3958,7 +4037,7 @@ type TrafficPolicy struct {
 
 func (x *TrafficPolicy) Reset() {
 	*x = TrafficPolicy{}
-	mi := &file_fleet_proto_msgTypes[30]
+	mi := &file_fleet_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3970,7 +4049,7 @@ func (x *TrafficPolicy) String() string {
 func (*TrafficPolicy) ProtoMessage() {}
 
 func (x *TrafficPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[30]
+	mi := &file_fleet_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3983,7 +4062,7 @@ func (x *TrafficPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficPolicy.ProtoReflect.Descriptor instead.
 func (*TrafficPolicy) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{30}
+	return file_fleet_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TrafficPolicy) GetObserveOnly() bool {
@@ -4012,7 +4091,7 @@ type RequestCounts struct {
 
 func (x *RequestCounts) Reset() {
 	*x = RequestCounts{}
-	mi := &file_fleet_proto_msgTypes[31]
+	mi := &file_fleet_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4024,7 +4103,7 @@ func (x *RequestCounts) String() string {
 func (*RequestCounts) ProtoMessage() {}
 
 func (x *RequestCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[31]
+	mi := &file_fleet_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4037,7 +4116,7 @@ func (x *RequestCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestCounts.ProtoReflect.Descriptor instead.
 func (*RequestCounts) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{31}
+	return file_fleet_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RequestCounts) GetFailed() uint64 {
@@ -4083,7 +4162,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_fleet_proto_msgTypes[32]
+	mi := &file_fleet_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4095,7 +4174,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[32]
+	mi := &file_fleet_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4108,7 +4187,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{32}
+	return file_fleet_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Comparison) GetName() string {
@@ -4240,7 +4319,7 @@ type Build struct {
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_fleet_proto_msgTypes[33]
+	mi := &file_fleet_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4252,7 +4331,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[33]
+	mi := &file_fleet_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4265,7 +4344,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{33}
+	return file_fleet_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Build) GetId() string {
@@ -4421,7 +4500,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_fleet_proto_msgTypes[34]
+	mi := &file_fleet_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4433,7 +4512,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[34]
+	mi := &file_fleet_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4446,7 +4525,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{34}
+	return file_fleet_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Release) GetId() string {
@@ -4562,7 +4641,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_fleet_proto_msgTypes[35]
+	mi := &file_fleet_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4574,7 +4653,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[35]
+	mi := &file_fleet_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4587,7 +4666,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{35}
+	return file_fleet_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Stage) GetBuild() string {
@@ -4710,7 +4789,7 @@ type Goal struct {
 
 func (x *Goal) Reset() {
 	*x = Goal{}
-	mi := &file_fleet_proto_msgTypes[36]
+	mi := &file_fleet_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4722,7 +4801,7 @@ func (x *Goal) String() string {
 func (*Goal) ProtoMessage() {}
 
 func (x *Goal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[36]
+	mi := &file_fleet_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4735,7 +4814,7 @@ func (x *Goal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Goal.ProtoReflect.Descriptor instead.
 func (*Goal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{36}
+	return file_fleet_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Goal) GetService() string {
@@ -4958,7 +5037,7 @@ type Stops struct {
 
 func (x *Stops) Reset() {
 	*x = Stops{}
-	mi := &file_fleet_proto_msgTypes[37]
+	mi := &file_fleet_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4970,7 +5049,7 @@ func (x *Stops) String() string {
 func (*Stops) ProtoMessage() {}
 
 func (x *Stops) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[37]
+	mi := &file_fleet_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4983,7 +5062,7 @@ func (x *Stops) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stops.ProtoReflect.Descriptor instead.
 func (*Stops) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{37}
+	return file_fleet_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Stops) GetFrozen() bool {
@@ -5048,7 +5127,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_fleet_proto_msgTypes[38]
+	mi := &file_fleet_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5060,7 +5139,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[38]
+	mi := &file_fleet_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5073,7 +5152,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{38}
+	return file_fleet_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Assignment) GetHosts() []byte {
@@ -5171,7 +5250,7 @@ type GoodReleases struct {
 
 func (x *GoodReleases) Reset() {
 	*x = GoodReleases{}
-	mi := &file_fleet_proto_msgTypes[39]
+	mi := &file_fleet_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5183,7 +5262,7 @@ func (x *GoodReleases) String() string {
 func (*GoodReleases) ProtoMessage() {}
 
 func (x *GoodReleases) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[39]
+	mi := &file_fleet_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5196,7 +5275,7 @@ func (x *GoodReleases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GoodReleases.ProtoReflect.Descriptor instead.
 func (*GoodReleases) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{39}
+	return file_fleet_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GoodReleases) GetStable() *Release {
@@ -5224,7 +5303,7 @@ type PermitScope struct {
 
 func (x *PermitScope) Reset() {
 	*x = PermitScope{}
-	mi := &file_fleet_proto_msgTypes[40]
+	mi := &file_fleet_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5236,7 +5315,7 @@ func (x *PermitScope) String() string {
 func (*PermitScope) ProtoMessage() {}
 
 func (x *PermitScope) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[40]
+	mi := &file_fleet_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5249,7 +5328,7 @@ func (x *PermitScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermitScope.ProtoReflect.Descriptor instead.
 func (*PermitScope) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{40}
+	return file_fleet_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PermitScope) GetGroup() string {
@@ -5324,14 +5403,18 @@ type Rollout struct {
 	// Absent once the rollout has ended.
 	HostNotes *HostNotes `protobuf:"bytes,9300,opt,name=host_notes,json=hostNotes,proto3" json:"host_notes,omitempty"`
 	// Set for the rollout of a tryout, which reaches only a few hosts and makes no release stable.
-	TryoutOf      string `protobuf:"bytes,10300,opt,name=tryout_of,json=tryoutOf,proto3" json:"tryout_of,omitempty"`
+	TryoutOf string `protobuf:"bytes,10300,opt,name=tryout_of,json=tryoutOf,proto3" json:"tryout_of,omitempty"`
+	// The id of an earlier rollout that lost hosts, whose build or commits this one may share. It then begins with a whole rack.
+	FollowsLossIn string `protobuf:"bytes,11400,opt,name=follows_loss_in,json=followsLossIn,proto3" json:"follows_loss_in,omitempty"`
+	// How many hosts that rack has. No early wave is smaller.
+	FirstRackSize uint32 `protobuf:"varint,11401,opt,name=first_rack_size,json=firstRackSize,proto3" json:"first_rack_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_fleet_proto_msgTypes[41]
+	mi := &file_fleet_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5343,7 +5426,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[41]
+	mi := &file_fleet_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5356,7 +5439,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{41}
+	return file_fleet_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Rollout) GetId() string {
@@ -5605,6 +5688,20 @@ func (x *Rollout) GetTryoutOf() string {
 	return ""
 }
 
+func (x *Rollout) GetFollowsLossIn() string {
+	if x != nil {
+		return x.FollowsLossIn
+	}
+	return ""
+}
+
+func (x *Rollout) GetFirstRackSize() uint32 {
+	if x != nil {
+		return x.FirstRackSize
+	}
+	return 0
+}
+
 // What a running rollout records about its hosts, because a new leader could not learn it from their reports.
 type HostNotes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5617,13 +5714,16 @@ type HostNotes struct {
 	Victims []byte `protobuf:"bytes,4,opt,name=victims,proto3" json:"victims,omitempty"`
 	// The hosts of each wave that has finished, with those of the waves before it.
 	FinishedWaves [][]byte `protobuf:"bytes,5,rep,name=finished_waves,json=finishedWaves,proto3" json:"finished_waves,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The hosts that have been silent since before they were told to switch, and so cannot have run the build. Each wave records them as
+	// it opens. It is absent if a leader of version 0.5 has opened the wave.
+	SilentBeforeSwitch []byte `protobuf:"bytes,11400,opt,name=silent_before_switch,json=silentBeforeSwitch,proto3" json:"silent_before_switch,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *HostNotes) Reset() {
 	*x = HostNotes{}
-	mi := &file_fleet_proto_msgTypes[42]
+	mi := &file_fleet_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5635,7 +5735,7 @@ func (x *HostNotes) String() string {
 func (*HostNotes) ProtoMessage() {}
 
 func (x *HostNotes) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[42]
+	mi := &file_fleet_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5648,7 +5748,7 @@ func (x *HostNotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostNotes.ProtoReflect.Descriptor instead.
 func (*HostNotes) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{42}
+	return file_fleet_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *HostNotes) GetSlow() []byte {
@@ -5686,6 +5786,13 @@ func (x *HostNotes) GetFinishedWaves() [][]byte {
 	return nil
 }
 
+func (x *HostNotes) GetSilentBeforeSwitch() []byte {
+	if x != nil {
+		return x.SilentBeforeSwitch
+	}
+	return nil
+}
+
 type Wave struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many hosts the wave should have, counting those of earlier waves.
@@ -5708,7 +5815,7 @@ type Wave struct {
 
 func (x *Wave) Reset() {
 	*x = Wave{}
-	mi := &file_fleet_proto_msgTypes[43]
+	mi := &file_fleet_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5720,7 +5827,7 @@ func (x *Wave) String() string {
 func (*Wave) ProtoMessage() {}
 
 func (x *Wave) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[43]
+	mi := &file_fleet_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5733,7 +5840,7 @@ func (x *Wave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wave.ProtoReflect.Descriptor instead.
 func (*Wave) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{43}
+	return file_fleet_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Wave) GetSize() uint32 {
@@ -5820,7 +5927,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_fleet_proto_msgTypes[44]
+	mi := &file_fleet_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5832,7 +5939,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[44]
+	mi := &file_fleet_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5845,7 +5952,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{44}
+	return file_fleet_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Ending) GetOutcome() Outcome {
@@ -5981,7 +6088,7 @@ type Incident struct {
 
 func (x *Incident) Reset() {
 	*x = Incident{}
-	mi := &file_fleet_proto_msgTypes[45]
+	mi := &file_fleet_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5993,7 +6100,7 @@ func (x *Incident) String() string {
 func (*Incident) ProtoMessage() {}
 
 func (x *Incident) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[45]
+	mi := &file_fleet_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6006,7 +6113,7 @@ func (x *Incident) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incident.ProtoReflect.Descriptor instead.
 func (*Incident) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{45}
+	return file_fleet_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Incident) GetKind() Incident_Kind {
@@ -6086,7 +6193,7 @@ type Notification struct {
 
 func (x *Notification) Reset() {
 	*x = Notification{}
-	mi := &file_fleet_proto_msgTypes[46]
+	mi := &file_fleet_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6098,7 +6205,7 @@ func (x *Notification) String() string {
 func (*Notification) ProtoMessage() {}
 
 func (x *Notification) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[46]
+	mi := &file_fleet_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6111,7 +6218,7 @@ func (x *Notification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notification.ProtoReflect.Descriptor instead.
 func (*Notification) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{46}
+	return file_fleet_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Notification) GetType() string {
@@ -6208,7 +6315,7 @@ type PinStatus struct {
 
 func (x *PinStatus) Reset() {
 	*x = PinStatus{}
-	mi := &file_fleet_proto_msgTypes[47]
+	mi := &file_fleet_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6220,7 +6327,7 @@ func (x *PinStatus) String() string {
 func (*PinStatus) ProtoMessage() {}
 
 func (x *PinStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[47]
+	mi := &file_fleet_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6233,7 +6340,7 @@ func (x *PinStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinStatus.ProtoReflect.Descriptor instead.
 func (*PinStatus) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{47}
+	return file_fleet_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PinStatus) GetId() string {
@@ -6316,7 +6423,7 @@ type MissingHost struct {
 
 func (x *MissingHost) Reset() {
 	*x = MissingHost{}
-	mi := &file_fleet_proto_msgTypes[48]
+	mi := &file_fleet_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6328,7 +6435,7 @@ func (x *MissingHost) String() string {
 func (*MissingHost) ProtoMessage() {}
 
 func (x *MissingHost) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[48]
+	mi := &file_fleet_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6341,7 +6448,7 @@ func (x *MissingHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingHost.ProtoReflect.Descriptor instead.
 func (*MissingHost) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{48}
+	return file_fleet_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *MissingHost) GetName() string {
@@ -6370,7 +6477,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_fleet_proto_msgTypes[49]
+	mi := &file_fleet_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6382,7 +6489,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[49]
+	mi := &file_fleet_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6395,7 +6502,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{49}
+	return file_fleet_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Withdrawal) GetOrdered() *Stamp {
@@ -6446,7 +6553,7 @@ type Revert struct {
 
 func (x *Revert) Reset() {
 	*x = Revert{}
-	mi := &file_fleet_proto_msgTypes[50]
+	mi := &file_fleet_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6458,7 +6565,7 @@ func (x *Revert) String() string {
 func (*Revert) ProtoMessage() {}
 
 func (x *Revert) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[50]
+	mi := &file_fleet_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6471,7 +6578,7 @@ func (x *Revert) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revert.ProtoReflect.Descriptor instead.
 func (*Revert) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{50}
+	return file_fleet_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Revert) GetDecided() *Stamp {
@@ -6541,7 +6648,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_fleet_proto_msgTypes[51]
+	mi := &file_fleet_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6553,7 +6660,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[51]
+	mi := &file_fleet_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6566,7 +6673,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{51}
+	return file_fleet_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Proposal) GetBranch() string {
@@ -6674,7 +6781,7 @@ type BuildResult struct {
 
 func (x *BuildResult) Reset() {
 	*x = BuildResult{}
-	mi := &file_fleet_proto_msgTypes[52]
+	mi := &file_fleet_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6686,7 +6793,7 @@ func (x *BuildResult) String() string {
 func (*BuildResult) ProtoMessage() {}
 
 func (x *BuildResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[52]
+	mi := &file_fleet_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6699,7 +6806,7 @@ func (x *BuildResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildResult.ProtoReflect.Descriptor instead.
 func (*BuildResult) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{52}
+	return file_fleet_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *BuildResult) GetWithout() []string {
@@ -6933,7 +7040,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_fleet_proto_msgTypes[53]
+	mi := &file_fleet_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6945,7 +7052,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[53]
+	mi := &file_fleet_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6958,7 +7065,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{53}
+	return file_fleet_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Commit) GetId() string {
@@ -7402,7 +7509,7 @@ type Tree struct {
 
 func (x *Tree) Reset() {
 	*x = Tree{}
-	mi := &file_fleet_proto_msgTypes[54]
+	mi := &file_fleet_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7414,7 +7521,7 @@ func (x *Tree) String() string {
 func (*Tree) ProtoMessage() {}
 
 func (x *Tree) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[54]
+	mi := &file_fleet_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7427,7 +7534,7 @@ func (x *Tree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tree.ProtoReflect.Descriptor instead.
 func (*Tree) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{54}
+	return file_fleet_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Tree) GetCommit() string {
@@ -7489,7 +7596,7 @@ type Trial struct {
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_fleet_proto_msgTypes[55]
+	mi := &file_fleet_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7501,7 +7608,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[55]
+	mi := &file_fleet_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7514,7 +7621,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{55}
+	return file_fleet_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Trial) GetBegan() *Stamp {
@@ -7697,7 +7804,7 @@ type Hearing struct {
 
 func (x *Hearing) Reset() {
 	*x = Hearing{}
-	mi := &file_fleet_proto_msgTypes[56]
+	mi := &file_fleet_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7709,7 +7816,7 @@ func (x *Hearing) String() string {
 func (*Hearing) ProtoMessage() {}
 
 func (x *Hearing) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[56]
+	mi := &file_fleet_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7722,7 +7829,7 @@ func (x *Hearing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hearing.ProtoReflect.Descriptor instead.
 func (*Hearing) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{56}
+	return file_fleet_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Hearing) GetOpen() []*Round {
@@ -7810,7 +7917,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_fleet_proto_msgTypes[57]
+	mi := &file_fleet_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7822,7 +7929,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[57]
+	mi := &file_fleet_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7835,7 +7942,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{57}
+	return file_fleet_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Round) GetNumber() uint32 {
@@ -7990,7 +8097,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_fleet_proto_msgTypes[58]
+	mi := &file_fleet_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8002,7 +8109,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[58]
+	mi := &file_fleet_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8015,7 +8122,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{58}
+	return file_fleet_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Hold) GetReason() Hold_Reason {
@@ -8052,7 +8159,7 @@ type HoldOrder struct {
 
 func (x *HoldOrder) Reset() {
 	*x = HoldOrder{}
-	mi := &file_fleet_proto_msgTypes[59]
+	mi := &file_fleet_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8064,7 +8171,7 @@ func (x *HoldOrder) String() string {
 func (*HoldOrder) ProtoMessage() {}
 
 func (x *HoldOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[59]
+	mi := &file_fleet_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8077,7 +8184,7 @@ func (x *HoldOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldOrder.ProtoReflect.Descriptor instead.
 func (*HoldOrder) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{59}
+	return file_fleet_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *HoldOrder) GetBy() string {
@@ -8128,7 +8235,7 @@ type Round_Side struct {
 
 func (x *Round_Side) Reset() {
 	*x = Round_Side{}
-	mi := &file_fleet_proto_msgTypes[75]
+	mi := &file_fleet_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8140,7 +8247,7 @@ func (x *Round_Side) String() string {
 func (*Round_Side) ProtoMessage() {}
 
 func (x *Round_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[75]
+	mi := &file_fleet_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8153,7 +8260,7 @@ func (x *Round_Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round_Side.ProtoReflect.Descriptor instead.
 func (*Round_Side) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{57, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{58, 0}
 }
 
 func (x *Round_Side) GetTree() *Tree {
@@ -8227,7 +8334,11 @@ const file_fleet_proto_rawDesc = "" +
 	"\bfleet_ms\x18\x01 \x01(\x03R\afleetMs\x12 \n" +
 	"\fwall_unix_ms\x18\x02 \x01(\x03R\n" +
 	"wallUnixMs\x12\x1c\n" +
-	"\tclock_run\x18\xa8\x05 \x01(\aR\bclockRun\"\xf2\x06\n" +
+	"\tclock_run\x18\xa8\x05 \x01(\aR\bclockRun\"i\n" +
+	"\tExclusion\x12\x0e\n" +
+	"\x02by\x18\x01 \x01(\tR\x02by\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x124\n" +
+	"\x04ends\x18\x03 \x01(\x0e2 .fleetwave.v1.Node.ExclusionEndsR\x04ends\"\xce\a\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x16\n" +
@@ -8241,7 +8352,12 @@ const file_fleet_proto_rawDesc = "" +
 	"\aversion\x18\t \x01(\x04R\aversion\x12)\n" +
 	"\x10excluded_because\x18\n" +
 	" \x01(\tR\x0fexcludedBecause\x12H\n" +
-	"\x0eexclusion_ends\x18\xd4H \x01(\x0e2 .fleetwave.v1.Node.ExclusionEndsR\rexclusionEnds\x12\x18\n" +
+	"\x0eexclusion_ends\x18\xd4H \x01(\x0e2 .fleetwave.v1.Node.ExclusionEndsR\rexclusionEnds\x128\n" +
+	"\n" +
+	"exclusions\x18\x88Y \x03(\v2\x17.fleetwave.v1.ExclusionR\n" +
+	"exclusions\x12 \n" +
+	"\vexcluded_by\x18\x89Y \x01(\tR\n" +
+	"excludedBy\x12\x18\n" +
 	"\aretired\x18\v \x01(\bR\aretired\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x14 \x01(\rR\n" +
@@ -8727,7 +8843,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bfallback\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\bfallback\"=\n" +
 	"\vPermitScope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x18\n" +
-	"\arelease\x18\x02 \x01(\tR\arelease\"\x9f\n" +
+	"\arelease\x18\x02 \x01(\tR\arelease\"\xf1\n" +
 	"\n" +
 	"\aRollout\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
@@ -8772,13 +8888,16 @@ const file_fleet_proto_rawDesc = "" +
 	"\x14failed_within_a_wave\x18\x9c1 \x01(\bR\x11failedWithinAWave\x127\n" +
 	"\n" +
 	"host_notes\x18\xd4H \x01(\v2\x17.fleetwave.v1.HostNotesR\thostNotes\x12\x1c\n" +
-	"\ttryout_of\x18\xbcP \x01(\tR\btryoutOf\"\x8c\x01\n" +
+	"\ttryout_of\x18\xbcP \x01(\tR\btryoutOf\x12'\n" +
+	"\x0ffollows_loss_in\x18\x88Y \x01(\tR\rfollowsLossIn\x12'\n" +
+	"\x0ffirst_rack_size\x18\x89Y \x01(\rR\rfirstRackSize\"\xbf\x01\n" +
 	"\tHostNotes\x12\x12\n" +
 	"\x04slow\x18\x01 \x01(\fR\x04slow\x12\x12\n" +
 	"\x04left\x18\x02 \x01(\fR\x04left\x12\x16\n" +
 	"\x06failed\x18\x03 \x01(\fR\x06failed\x12\x18\n" +
 	"\avictims\x18\x04 \x01(\fR\avictims\x12%\n" +
-	"\x0efinished_waves\x18\x05 \x03(\fR\rfinishedWaves\"\xfd\x01\n" +
+	"\x0efinished_waves\x18\x05 \x03(\fR\rfinishedWaves\x121\n" +
+	"\x14silent_before_switch\x18\x88Y \x01(\fR\x12silentBeforeSwitch\"\xfd\x01\n" +
 	"\x04Wave\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12+\n" +
 	"\x06opened\x18\x02 \x01(\v2\x13.fleetwave.v1.StampR\x06opened\x12-\n" +
@@ -9123,7 +9242,7 @@ func file_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 18)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),               // 0: fleetwave.v1.Role
 	(Outcome)(0),            // 1: fleetwave.v1.Outcome
@@ -9145,267 +9264,270 @@ var file_fleet_proto_goTypes = []any{
 	(Hold_Guard)(0),         // 17: fleetwave.v1.Hold.Guard
 	(*Signed)(nil),          // 18: fleetwave.v1.Signed
 	(*Stamp)(nil),           // 19: fleetwave.v1.Stamp
-	(*Node)(nil),            // 20: fleetwave.v1.Node
-	(*Scope)(nil),           // 21: fleetwave.v1.Scope
-	(*Session)(nil),         // 22: fleetwave.v1.Session
-	(*MemberList)(nil),      // 23: fleetwave.v1.MemberList
-	(*SerialRange)(nil),     // 24: fleetwave.v1.SerialRange
-	(*Keys)(nil),            // 25: fleetwave.v1.Keys
-	(*Envelope)(nil),        // 26: fleetwave.v1.Envelope
-	(*Limits)(nil),          // 27: fleetwave.v1.Limits
-	(*WanLimit)(nil),        // 28: fleetwave.v1.WanLimit
-	(*Service)(nil),         // 29: fleetwave.v1.Service
-	(*RolloutStage)(nil),    // 30: fleetwave.v1.RolloutStage
-	(*Window)(nil),          // 31: fleetwave.v1.Window
-	(*Source)(nil),          // 32: fleetwave.v1.Source
-	(*Forge)(nil),           // 33: fleetwave.v1.Forge
-	(*Run)(nil),             // 34: fleetwave.v1.Run
-	(*Port)(nil),            // 35: fleetwave.v1.Port
-	(*Resources)(nil),       // 36: fleetwave.v1.Resources
-	(*Override)(nil),        // 37: fleetwave.v1.Override
-	(*SecretRef)(nil),       // 38: fleetwave.v1.SecretRef
-	(*Health)(nil),          // 39: fleetwave.v1.Health
-	(*Selector)(nil),        // 40: fleetwave.v1.Selector
-	(*Values)(nil),          // 41: fleetwave.v1.Values
-	(*Policy)(nil),          // 42: fleetwave.v1.Policy
-	(*Amount)(nil),          // 43: fleetwave.v1.Amount
-	(*IgnoreSilent)(nil),    // 44: fleetwave.v1.IgnoreSilent
-	(*IgnoreSlow)(nil),      // 45: fleetwave.v1.IgnoreSlow
-	(*Canaries)(nil),        // 46: fleetwave.v1.Canaries
-	(*CanaryRun)(nil),       // 47: fleetwave.v1.CanaryRun
-	(*TrafficPolicy)(nil),   // 48: fleetwave.v1.TrafficPolicy
-	(*RequestCounts)(nil),   // 49: fleetwave.v1.RequestCounts
-	(*Comparison)(nil),      // 50: fleetwave.v1.Comparison
-	(*Build)(nil),           // 51: fleetwave.v1.Build
-	(*Release)(nil),         // 52: fleetwave.v1.Release
-	(*Stage)(nil),           // 53: fleetwave.v1.Stage
-	(*Goal)(nil),            // 54: fleetwave.v1.Goal
-	(*Stops)(nil),           // 55: fleetwave.v1.Stops
-	(*Assignment)(nil),      // 56: fleetwave.v1.Assignment
-	(*GoodReleases)(nil),    // 57: fleetwave.v1.GoodReleases
-	(*PermitScope)(nil),     // 58: fleetwave.v1.PermitScope
-	(*Rollout)(nil),         // 59: fleetwave.v1.Rollout
-	(*HostNotes)(nil),       // 60: fleetwave.v1.HostNotes
-	(*Wave)(nil),            // 61: fleetwave.v1.Wave
-	(*Ending)(nil),          // 62: fleetwave.v1.Ending
-	(*Incident)(nil),        // 63: fleetwave.v1.Incident
-	(*Notification)(nil),    // 64: fleetwave.v1.Notification
-	(*PinStatus)(nil),       // 65: fleetwave.v1.PinStatus
-	(*MissingHost)(nil),     // 66: fleetwave.v1.MissingHost
-	(*Withdrawal)(nil),      // 67: fleetwave.v1.Withdrawal
-	(*Revert)(nil),          // 68: fleetwave.v1.Revert
-	(*Proposal)(nil),        // 69: fleetwave.v1.Proposal
-	(*BuildResult)(nil),     // 70: fleetwave.v1.BuildResult
-	(*Commit)(nil),          // 71: fleetwave.v1.Commit
-	(*Tree)(nil),            // 72: fleetwave.v1.Tree
-	(*Trial)(nil),           // 73: fleetwave.v1.Trial
-	(*Hearing)(nil),         // 74: fleetwave.v1.Hearing
-	(*Round)(nil),           // 75: fleetwave.v1.Round
-	(*Hold)(nil),            // 76: fleetwave.v1.Hold
-	(*HoldOrder)(nil),       // 77: fleetwave.v1.HoldOrder
-	nil,                     // 78: fleetwave.v1.Node.LabelsEntry
-	nil,                     // 79: fleetwave.v1.Scope.ServicesEntry
-	nil,                     // 80: fleetwave.v1.Run.EnvEntry
-	nil,                     // 81: fleetwave.v1.Run.SecretsEntry
-	nil,                     // 82: fleetwave.v1.Run.ReadsEntry
-	nil,                     // 83: fleetwave.v1.Run.PortsEntry
-	nil,                     // 84: fleetwave.v1.Override.EnvEntry
-	nil,                     // 85: fleetwave.v1.Override.SecretsEntry
-	nil,                     // 86: fleetwave.v1.Health.HeadersEntry
-	nil,                     // 87: fleetwave.v1.Selector.LabelsEntry
-	nil,                     // 88: fleetwave.v1.Policy.MaxUnavailablePerEntry
-	nil,                     // 89: fleetwave.v1.Policy.MinHealthyEntry
-	nil,                     // 90: fleetwave.v1.Comparison.HeadersEntry
-	nil,                     // 91: fleetwave.v1.Comparison.HeaderSecretsEntry
-	nil,                     // 92: fleetwave.v1.Goal.UnchangedSinceEntry
-	(*Round_Side)(nil),      // 93: fleetwave.v1.Round.Side
-	(*HostDrain)(nil),       // 94: fleetwave.v1.HostDrain
-	(*Family)(nil),          // 95: fleetwave.v1.Family
-	(*TryPolicy)(nil),       // 96: fleetwave.v1.TryPolicy
-	(*Advertise)(nil),       // 97: fleetwave.v1.Advertise
-	(*SingleRun)(nil),       // 98: fleetwave.v1.SingleRun
-	(*Deferral)(nil),        // 99: fleetwave.v1.Deferral
-	(*Tryout)(nil),          // 100: fleetwave.v1.Tryout
-	(*Awaited)(nil),         // 101: fleetwave.v1.Awaited
-	(*Waiver)(nil),          // 102: fleetwave.v1.Waiver
-	(*CommitState)(nil),     // 103: fleetwave.v1.CommitState
-	(*Read)(nil),            // 104: fleetwave.v1.Read
+	(*Exclusion)(nil),       // 20: fleetwave.v1.Exclusion
+	(*Node)(nil),            // 21: fleetwave.v1.Node
+	(*Scope)(nil),           // 22: fleetwave.v1.Scope
+	(*Session)(nil),         // 23: fleetwave.v1.Session
+	(*MemberList)(nil),      // 24: fleetwave.v1.MemberList
+	(*SerialRange)(nil),     // 25: fleetwave.v1.SerialRange
+	(*Keys)(nil),            // 26: fleetwave.v1.Keys
+	(*Envelope)(nil),        // 27: fleetwave.v1.Envelope
+	(*Limits)(nil),          // 28: fleetwave.v1.Limits
+	(*WanLimit)(nil),        // 29: fleetwave.v1.WanLimit
+	(*Service)(nil),         // 30: fleetwave.v1.Service
+	(*RolloutStage)(nil),    // 31: fleetwave.v1.RolloutStage
+	(*Window)(nil),          // 32: fleetwave.v1.Window
+	(*Source)(nil),          // 33: fleetwave.v1.Source
+	(*Forge)(nil),           // 34: fleetwave.v1.Forge
+	(*Run)(nil),             // 35: fleetwave.v1.Run
+	(*Port)(nil),            // 36: fleetwave.v1.Port
+	(*Resources)(nil),       // 37: fleetwave.v1.Resources
+	(*Override)(nil),        // 38: fleetwave.v1.Override
+	(*SecretRef)(nil),       // 39: fleetwave.v1.SecretRef
+	(*Health)(nil),          // 40: fleetwave.v1.Health
+	(*Selector)(nil),        // 41: fleetwave.v1.Selector
+	(*Values)(nil),          // 42: fleetwave.v1.Values
+	(*Policy)(nil),          // 43: fleetwave.v1.Policy
+	(*Amount)(nil),          // 44: fleetwave.v1.Amount
+	(*IgnoreSilent)(nil),    // 45: fleetwave.v1.IgnoreSilent
+	(*IgnoreSlow)(nil),      // 46: fleetwave.v1.IgnoreSlow
+	(*Canaries)(nil),        // 47: fleetwave.v1.Canaries
+	(*CanaryRun)(nil),       // 48: fleetwave.v1.CanaryRun
+	(*TrafficPolicy)(nil),   // 49: fleetwave.v1.TrafficPolicy
+	(*RequestCounts)(nil),   // 50: fleetwave.v1.RequestCounts
+	(*Comparison)(nil),      // 51: fleetwave.v1.Comparison
+	(*Build)(nil),           // 52: fleetwave.v1.Build
+	(*Release)(nil),         // 53: fleetwave.v1.Release
+	(*Stage)(nil),           // 54: fleetwave.v1.Stage
+	(*Goal)(nil),            // 55: fleetwave.v1.Goal
+	(*Stops)(nil),           // 56: fleetwave.v1.Stops
+	(*Assignment)(nil),      // 57: fleetwave.v1.Assignment
+	(*GoodReleases)(nil),    // 58: fleetwave.v1.GoodReleases
+	(*PermitScope)(nil),     // 59: fleetwave.v1.PermitScope
+	(*Rollout)(nil),         // 60: fleetwave.v1.Rollout
+	(*HostNotes)(nil),       // 61: fleetwave.v1.HostNotes
+	(*Wave)(nil),            // 62: fleetwave.v1.Wave
+	(*Ending)(nil),          // 63: fleetwave.v1.Ending
+	(*Incident)(nil),        // 64: fleetwave.v1.Incident
+	(*Notification)(nil),    // 65: fleetwave.v1.Notification
+	(*PinStatus)(nil),       // 66: fleetwave.v1.PinStatus
+	(*MissingHost)(nil),     // 67: fleetwave.v1.MissingHost
+	(*Withdrawal)(nil),      // 68: fleetwave.v1.Withdrawal
+	(*Revert)(nil),          // 69: fleetwave.v1.Revert
+	(*Proposal)(nil),        // 70: fleetwave.v1.Proposal
+	(*BuildResult)(nil),     // 71: fleetwave.v1.BuildResult
+	(*Commit)(nil),          // 72: fleetwave.v1.Commit
+	(*Tree)(nil),            // 73: fleetwave.v1.Tree
+	(*Trial)(nil),           // 74: fleetwave.v1.Trial
+	(*Hearing)(nil),         // 75: fleetwave.v1.Hearing
+	(*Round)(nil),           // 76: fleetwave.v1.Round
+	(*Hold)(nil),            // 77: fleetwave.v1.Hold
+	(*HoldOrder)(nil),       // 78: fleetwave.v1.HoldOrder
+	nil,                     // 79: fleetwave.v1.Node.LabelsEntry
+	nil,                     // 80: fleetwave.v1.Scope.ServicesEntry
+	nil,                     // 81: fleetwave.v1.Run.EnvEntry
+	nil,                     // 82: fleetwave.v1.Run.SecretsEntry
+	nil,                     // 83: fleetwave.v1.Run.ReadsEntry
+	nil,                     // 84: fleetwave.v1.Run.PortsEntry
+	nil,                     // 85: fleetwave.v1.Override.EnvEntry
+	nil,                     // 86: fleetwave.v1.Override.SecretsEntry
+	nil,                     // 87: fleetwave.v1.Health.HeadersEntry
+	nil,                     // 88: fleetwave.v1.Selector.LabelsEntry
+	nil,                     // 89: fleetwave.v1.Policy.MaxUnavailablePerEntry
+	nil,                     // 90: fleetwave.v1.Policy.MinHealthyEntry
+	nil,                     // 91: fleetwave.v1.Comparison.HeadersEntry
+	nil,                     // 92: fleetwave.v1.Comparison.HeaderSecretsEntry
+	nil,                     // 93: fleetwave.v1.Goal.UnchangedSinceEntry
+	(*Round_Side)(nil),      // 94: fleetwave.v1.Round.Side
+	(*HostDrain)(nil),       // 95: fleetwave.v1.HostDrain
+	(*Family)(nil),          // 96: fleetwave.v1.Family
+	(*TryPolicy)(nil),       // 97: fleetwave.v1.TryPolicy
+	(*Advertise)(nil),       // 98: fleetwave.v1.Advertise
+	(*SingleRun)(nil),       // 99: fleetwave.v1.SingleRun
+	(*Deferral)(nil),        // 100: fleetwave.v1.Deferral
+	(*Tryout)(nil),          // 101: fleetwave.v1.Tryout
+	(*Awaited)(nil),         // 102: fleetwave.v1.Awaited
+	(*Waiver)(nil),          // 103: fleetwave.v1.Waiver
+	(*CommitState)(nil),     // 104: fleetwave.v1.CommitState
+	(*Read)(nil),            // 105: fleetwave.v1.Read
 }
 var file_fleet_proto_depIdxs = []int32{
-	0,   // 0: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	78,  // 1: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
-	3,   // 2: fleetwave.v1.Node.exclusion_ends:type_name -> fleetwave.v1.Node.ExclusionEnds
-	21,  // 3: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
-	22,  // 4: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
-	94,  // 5: fleetwave.v1.Node.drain:type_name -> fleetwave.v1.HostDrain
-	0,   // 6: fleetwave.v1.Scope.everywhere:type_name -> fleetwave.v1.Role
-	79,  // 7: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
-	20,  // 8: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
-	27,  // 9: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
-	25,  // 10: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
-	20,  // 11: fleetwave.v1.MemberList.admins:type_name -> fleetwave.v1.Node
-	24,  // 12: fleetwave.v1.MemberList.forgotten_serials:type_name -> fleetwave.v1.SerialRange
-	19,  // 13: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
-	26,  // 14: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
-	28,  // 15: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
-	32,  // 16: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
-	34,  // 17: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
-	40,  // 18: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
-	42,  // 19: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
-	95,  // 20: fleetwave.v1.Service.family:type_name -> fleetwave.v1.Family
-	30,  // 21: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
-	96,  // 22: fleetwave.v1.Service.try:type_name -> fleetwave.v1.TryPolicy
-	40,  // 23: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
-	31,  // 24: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
-	4,   // 25: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
-	33,  // 26: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
-	5,   // 27: fleetwave.v1.Source.submodules:type_name -> fleetwave.v1.Source.External
-	5,   // 28: fleetwave.v1.Source.lfs:type_name -> fleetwave.v1.Source.External
-	80,  // 29: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
-	81,  // 30: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
-	37,  // 31: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
-	6,   // 32: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
-	39,  // 33: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
-	7,   // 34: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
-	36,  // 35: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
-	8,   // 36: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
-	82,  // 37: fleetwave.v1.Run.reads:type_name -> fleetwave.v1.Run.ReadsEntry
-	83,  // 38: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
-	9,   // 39: fleetwave.v1.Run.home:type_name -> fleetwave.v1.Run.Home
-	97,  // 40: fleetwave.v1.Run.advertise:type_name -> fleetwave.v1.Advertise
-	40,  // 41: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
-	84,  // 42: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
-	85,  // 43: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
-	86,  // 44: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
-	87,  // 45: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	50,  // 46: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
-	48,  // 47: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	46,  // 48: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
-	43,  // 49: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
-	43,  // 50: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
-	44,  // 51: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
-	45,  // 52: fleetwave.v1.Policy.ignore_slow:type_name -> fleetwave.v1.IgnoreSlow
-	88,  // 53: fleetwave.v1.Policy.max_unavailable_per:type_name -> fleetwave.v1.Policy.MaxUnavailablePerEntry
-	89,  // 54: fleetwave.v1.Policy.min_healthy:type_name -> fleetwave.v1.Policy.MinHealthyEntry
-	43,  // 55: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
-	43,  // 56: fleetwave.v1.IgnoreSlow.max:type_name -> fleetwave.v1.Amount
-	40,  // 57: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
-	43,  // 58: fleetwave.v1.Canaries.share:type_name -> fleetwave.v1.Amount
-	19,  // 59: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
-	19,  // 60: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
-	19,  // 61: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
-	10,  // 62: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	90,  // 63: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
-	91,  // 64: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
-	19,  // 65: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	19,  // 66: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	19,  // 67: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
-	19,  // 68: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
-	72,  // 69: fleetwave.v1.Build.trees:type_name -> fleetwave.v1.Tree
-	11,  // 70: fleetwave.v1.Build.readiness:type_name -> fleetwave.v1.Build.Readiness
-	34,  // 71: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	12,  // 72: fleetwave.v1.Stage.priority:type_name -> fleetwave.v1.Stage.Priority
-	98,  // 73: fleetwave.v1.Goal.single_run:type_name -> fleetwave.v1.SingleRun
-	40,  // 74: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	56,  // 75: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	52,  // 76: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	52,  // 77: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	92,  // 78: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	53,  // 79: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	34,  // 80: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
-	48,  // 81: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	55,  // 82: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
-	42,  // 83: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
-	99,  // 84: fleetwave.v1.Goal.deferral:type_name -> fleetwave.v1.Deferral
-	52,  // 85: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	52,  // 86: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	53,  // 87: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	57,  // 88: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	52,  // 89: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	52,  // 90: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	52,  // 91: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	52,  // 92: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	42,  // 93: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	19,  // 94: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	61,  // 95: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	62,  // 96: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	67,  // 97: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	60,  // 98: fleetwave.v1.Rollout.host_notes:type_name -> fleetwave.v1.HostNotes
-	19,  // 99: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	19,  // 100: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,   // 101: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,   // 102: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	19,  // 103: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	19,  // 104: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	66,  // 105: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	13,  // 106: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
-	19,  // 107: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
-	19,  // 108: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
-	59,  // 109: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	47,  // 110: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	71,  // 111: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	71,  // 112: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	63,  // 113: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
-	65,  // 114: fleetwave.v1.Notification.pin:type_name -> fleetwave.v1.PinStatus
-	100, // 115: fleetwave.v1.Notification.tryout:type_name -> fleetwave.v1.Tryout
-	19,  // 116: fleetwave.v1.PinStatus.since:type_name -> fleetwave.v1.Stamp
-	19,  // 117: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	19,  // 118: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	19,  // 119: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	69,  // 120: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
-	14,  // 121: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
-	19,  // 122: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
-	19,  // 123: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	19,  // 124: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	19,  // 125: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	68,  // 126: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	70,  // 127: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
-	71,  // 128: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	19,  // 129: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	47,  // 130: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	73,  // 131: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
-	76,  // 132: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
-	77,  // 133: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
-	101, // 134: fleetwave.v1.Commit.awaited:type_name -> fleetwave.v1.Awaited
-	19,  // 135: fleetwave.v1.Commit.let_through:type_name -> fleetwave.v1.Stamp
-	102, // 136: fleetwave.v1.Commit.waiver:type_name -> fleetwave.v1.Waiver
-	70,  // 137: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
-	19,  // 138: fleetwave.v1.Commit.probe_excused:type_name -> fleetwave.v1.Stamp
-	103, // 139: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
-	19,  // 140: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
-	19,  // 141: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
-	19,  // 142: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
-	75,  // 143: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
-	75,  // 144: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
-	75,  // 145: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
-	74,  // 146: fleetwave.v1.Trial.hearing:type_name -> fleetwave.v1.Hearing
-	75,  // 147: fleetwave.v1.Hearing.open:type_name -> fleetwave.v1.Round
-	75,  // 148: fleetwave.v1.Hearing.lost:type_name -> fleetwave.v1.Round
-	19,  // 149: fleetwave.v1.Hearing.last_setback:type_name -> fleetwave.v1.Stamp
-	93,  // 150: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
-	93,  // 151: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
-	19,  // 152: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
-	19,  // 153: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
-	19,  // 154: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
-	15,  // 155: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
-	93,  // 156: fleetwave.v1.Round.repeat:type_name -> fleetwave.v1.Round.Side
-	16,  // 157: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
-	17,  // 158: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
-	19,  // 159: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
-	0,   // 160: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	38,  // 161: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	104, // 162: fleetwave.v1.Run.ReadsEntry.value:type_name -> fleetwave.v1.Read
-	35,  // 163: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	38,  // 164: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	41,  // 165: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	43,  // 166: fleetwave.v1.Policy.MaxUnavailablePerEntry.value:type_name -> fleetwave.v1.Amount
-	72,  // 167: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
-	10,  // 168: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	169, // [169:169] is the sub-list for method output_type
-	169, // [169:169] is the sub-list for method input_type
-	169, // [169:169] is the sub-list for extension type_name
-	169, // [169:169] is the sub-list for extension extendee
-	0,   // [0:169] is the sub-list for field type_name
+	3,   // 0: fleetwave.v1.Exclusion.ends:type_name -> fleetwave.v1.Node.ExclusionEnds
+	0,   // 1: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
+	79,  // 2: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	3,   // 3: fleetwave.v1.Node.exclusion_ends:type_name -> fleetwave.v1.Node.ExclusionEnds
+	20,  // 4: fleetwave.v1.Node.exclusions:type_name -> fleetwave.v1.Exclusion
+	22,  // 5: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
+	23,  // 6: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
+	95,  // 7: fleetwave.v1.Node.drain:type_name -> fleetwave.v1.HostDrain
+	0,   // 8: fleetwave.v1.Scope.everywhere:type_name -> fleetwave.v1.Role
+	80,  // 9: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
+	21,  // 10: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
+	28,  // 11: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
+	26,  // 12: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
+	21,  // 13: fleetwave.v1.MemberList.admins:type_name -> fleetwave.v1.Node
+	25,  // 14: fleetwave.v1.MemberList.forgotten_serials:type_name -> fleetwave.v1.SerialRange
+	19,  // 15: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
+	27,  // 16: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
+	29,  // 17: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
+	33,  // 18: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
+	35,  // 19: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
+	41,  // 20: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
+	43,  // 21: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
+	96,  // 22: fleetwave.v1.Service.family:type_name -> fleetwave.v1.Family
+	31,  // 23: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
+	97,  // 24: fleetwave.v1.Service.try:type_name -> fleetwave.v1.TryPolicy
+	41,  // 25: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
+	32,  // 26: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
+	4,   // 27: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
+	34,  // 28: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
+	5,   // 29: fleetwave.v1.Source.submodules:type_name -> fleetwave.v1.Source.External
+	5,   // 30: fleetwave.v1.Source.lfs:type_name -> fleetwave.v1.Source.External
+	81,  // 31: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	82,  // 32: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
+	38,  // 33: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
+	6,   // 34: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
+	40,  // 35: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
+	7,   // 36: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
+	37,  // 37: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
+	8,   // 38: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
+	83,  // 39: fleetwave.v1.Run.reads:type_name -> fleetwave.v1.Run.ReadsEntry
+	84,  // 40: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
+	9,   // 41: fleetwave.v1.Run.home:type_name -> fleetwave.v1.Run.Home
+	98,  // 42: fleetwave.v1.Run.advertise:type_name -> fleetwave.v1.Advertise
+	41,  // 43: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
+	85,  // 44: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
+	86,  // 45: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
+	87,  // 46: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
+	88,  // 47: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	51,  // 48: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	49,  // 49: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	47,  // 50: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
+	44,  // 51: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
+	44,  // 52: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
+	45,  // 53: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
+	46,  // 54: fleetwave.v1.Policy.ignore_slow:type_name -> fleetwave.v1.IgnoreSlow
+	89,  // 55: fleetwave.v1.Policy.max_unavailable_per:type_name -> fleetwave.v1.Policy.MaxUnavailablePerEntry
+	90,  // 56: fleetwave.v1.Policy.min_healthy:type_name -> fleetwave.v1.Policy.MinHealthyEntry
+	44,  // 57: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
+	44,  // 58: fleetwave.v1.IgnoreSlow.max:type_name -> fleetwave.v1.Amount
+	41,  // 59: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
+	44,  // 60: fleetwave.v1.Canaries.share:type_name -> fleetwave.v1.Amount
+	19,  // 61: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
+	19,  // 62: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
+	19,  // 63: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
+	10,  // 64: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	91,  // 65: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
+	92,  // 66: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
+	19,  // 67: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	19,  // 68: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	19,  // 69: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
+	19,  // 70: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
+	73,  // 71: fleetwave.v1.Build.trees:type_name -> fleetwave.v1.Tree
+	11,  // 72: fleetwave.v1.Build.readiness:type_name -> fleetwave.v1.Build.Readiness
+	35,  // 73: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	12,  // 74: fleetwave.v1.Stage.priority:type_name -> fleetwave.v1.Stage.Priority
+	99,  // 75: fleetwave.v1.Goal.single_run:type_name -> fleetwave.v1.SingleRun
+	41,  // 76: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	57,  // 77: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	53,  // 78: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	53,  // 79: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	93,  // 80: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	54,  // 81: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	35,  // 82: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
+	49,  // 83: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	56,  // 84: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
+	43,  // 85: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
+	100, // 86: fleetwave.v1.Goal.deferral:type_name -> fleetwave.v1.Deferral
+	53,  // 87: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	53,  // 88: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	54,  // 89: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	58,  // 90: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	53,  // 91: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	53,  // 92: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	53,  // 93: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	53,  // 94: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	43,  // 95: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	19,  // 96: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	62,  // 97: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	63,  // 98: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	68,  // 99: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	61,  // 100: fleetwave.v1.Rollout.host_notes:type_name -> fleetwave.v1.HostNotes
+	19,  // 101: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	19,  // 102: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,   // 103: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,   // 104: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	19,  // 105: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	19,  // 106: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	67,  // 107: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	13,  // 108: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
+	19,  // 109: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
+	19,  // 110: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
+	60,  // 111: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	48,  // 112: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	72,  // 113: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	72,  // 114: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	64,  // 115: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
+	66,  // 116: fleetwave.v1.Notification.pin:type_name -> fleetwave.v1.PinStatus
+	101, // 117: fleetwave.v1.Notification.tryout:type_name -> fleetwave.v1.Tryout
+	19,  // 118: fleetwave.v1.PinStatus.since:type_name -> fleetwave.v1.Stamp
+	19,  // 119: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	19,  // 120: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	19,  // 121: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	70,  // 122: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
+	14,  // 123: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
+	19,  // 124: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	19,  // 125: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	19,  // 126: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	19,  // 127: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	69,  // 128: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	71,  // 129: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	72,  // 130: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	19,  // 131: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	48,  // 132: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	74,  // 133: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
+	77,  // 134: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
+	78,  // 135: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
+	102, // 136: fleetwave.v1.Commit.awaited:type_name -> fleetwave.v1.Awaited
+	19,  // 137: fleetwave.v1.Commit.let_through:type_name -> fleetwave.v1.Stamp
+	103, // 138: fleetwave.v1.Commit.waiver:type_name -> fleetwave.v1.Waiver
+	71,  // 139: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
+	19,  // 140: fleetwave.v1.Commit.probe_excused:type_name -> fleetwave.v1.Stamp
+	104, // 141: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
+	19,  // 142: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
+	19,  // 143: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
+	19,  // 144: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
+	76,  // 145: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
+	76,  // 146: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
+	76,  // 147: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
+	75,  // 148: fleetwave.v1.Trial.hearing:type_name -> fleetwave.v1.Hearing
+	76,  // 149: fleetwave.v1.Hearing.open:type_name -> fleetwave.v1.Round
+	76,  // 150: fleetwave.v1.Hearing.lost:type_name -> fleetwave.v1.Round
+	19,  // 151: fleetwave.v1.Hearing.last_setback:type_name -> fleetwave.v1.Stamp
+	94,  // 152: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
+	94,  // 153: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
+	19,  // 154: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
+	19,  // 155: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
+	19,  // 156: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
+	15,  // 157: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
+	94,  // 158: fleetwave.v1.Round.repeat:type_name -> fleetwave.v1.Round.Side
+	16,  // 159: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
+	17,  // 160: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
+	19,  // 161: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
+	0,   // 162: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	39,  // 163: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	105, // 164: fleetwave.v1.Run.ReadsEntry.value:type_name -> fleetwave.v1.Read
+	36,  // 165: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	39,  // 166: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	42,  // 167: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	44,  // 168: fleetwave.v1.Policy.MaxUnavailablePerEntry.value:type_name -> fleetwave.v1.Amount
+	73,  // 169: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
+	10,  // 170: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	171, // [171:171] is the sub-list for method output_type
+	171, // [171:171] is the sub-list for method input_type
+	171, // [171:171] is the sub-list for extension type_name
+	171, // [171:171] is the sub-list for extension extendee
+	0,   // [0:171] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -9419,15 +9541,15 @@ func file_fleet_proto_init() {
 	file_data_proto_init()
 	file_tryout_proto_init()
 	file_shards_proto_init()
-	file_fleet_proto_msgTypes[14].OneofWrappers = []any{}
-	file_fleet_proto_msgTypes[32].OneofWrappers = []any{}
+	file_fleet_proto_msgTypes[15].OneofWrappers = []any{}
+	file_fleet_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
 			NumEnums:      18,
-			NumMessages:   76,
+			NumMessages:   77,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2593,7 +2593,11 @@ type OpenWave struct {
 	// For the wave that is already open: failures have interrupted its bake, and it must be reached again.
 	RestartBake bool `protobuf:"varint,5,opt,name=restart_bake,json=restartBake,proto3" json:"restart_bake,omitempty"`
 	// Set if the rollout has comparisons, and no baseline on record yet.
-	Baseline      *Baseline `protobuf:"bytes,8400,opt,name=baseline,proto3" json:"baseline,omitempty"`
+	Baseline *Baseline `protobuf:"bytes,8400,opt,name=baseline,proto3" json:"baseline,omitempty"`
+	// For a wave that opens: see HostNotes.silent_before_switch.
+	SilentHosts []byte `protobuf:"bytes,11400,opt,name=silent_hosts,json=silentHosts,proto3" json:"silent_hosts,omitempty"`
+	// For a first wave: see Rollout.first_rack_size.
+	RackSize      uint32 `protobuf:"varint,11401,opt,name=rack_size,json=rackSize,proto3" json:"rack_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2668,6 +2672,20 @@ func (x *OpenWave) GetBaseline() *Baseline {
 		return x.Baseline
 	}
 	return nil
+}
+
+func (x *OpenWave) GetSilentHosts() []byte {
+	if x != nil {
+		return x.SilentHosts
+	}
+	return nil
+}
+
+func (x *OpenWave) GetRackSize() uint32 {
+	if x != nil {
+		return x.RackSize
+	}
+	return 0
 }
 
 type ReachWave struct {
@@ -2875,7 +2893,7 @@ type Fail struct {
 	FailedOnlyUnderTraffic bool `protobuf:"varint,271,opt,name=failed_only_under_traffic,json=failedOnlyUnderTraffic,proto3" json:"failed_only_under_traffic,omitempty"`
 	WorseWithoutControl    bool `protobuf:"varint,272,opt,name=worse_without_control,json=worseWithoutControl,proto3" json:"worse_without_control,omitempty"`
 	FailedWithinAWave      bool `protobuf:"varint,6300,opt,name=failed_within_a_wave,json=failedWithinAWave,proto3" json:"failed_within_a_wave,omitempty"`
-	// See Ending. failed_hosts then has the hosts without which the train is not to try this build again.
+	// See Ending.
 	LostHosts     bool `protobuf:"varint,9300,opt,name=lost_hosts,json=lostHosts,proto3" json:"lost_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3884,7 +3902,7 @@ type ServiceRecord struct {
 	BadFindings *BadFindings `protobuf:"bytes,6300,opt,name=bad_findings,json=badFindings,proto3" json:"bad_findings,omitempty"`
 	// One for each stage whose rollouts have had comparisons.
 	Baselines []*Baseline `protobuf:"bytes,8400,rep,name=baselines,proto3" json:"baselines,omitempty"`
-	// Under ignore_silent, if the newest rollout that opened a wave in the first stage has stopped short of its last.
+	// Only version 0.5 writes this. A migration turns it into StageRecord.host_loss.
 	EarlyWaves *EarlyWaves `protobuf:"bytes,6301,opt,name=early_waves,json=earlyWaves,proto3" json:"early_waves,omitempty"`
 	// The entry that accepted the newest rollout.
 	AcceptedIndex uint64 `protobuf:"varint,740,opt,name=accepted_index,json=acceptedIndex,proto3" json:"accepted_index,omitempty"`
@@ -3961,6 +3979,8 @@ type ServiceRecord struct {
 	IgnoredHosts []byte `protobuf:"bytes,161,opt,name=ignored_hosts,json=ignoredHosts,proto3" json:"ignored_hosts,omitempty"`
 	// The hosts that the running rollout counted until they were excluded or given other labels.
 	UncountedHosts []byte `protobuf:"bytes,9100,opt,name=uncounted_hosts,json=uncountedHosts,proto3" json:"uncounted_hosts,omitempty"`
+	// The hosts that orders kept out of the count when one of them was confirmed to leave less than half of a stage in it.
+	WaivedHosts []byte `protobuf:"bytes,11400,opt,name=waived_hosts,json=waivedHosts,proto3" json:"waived_hosts,omitempty"`
 	// One for each of the service's stages, and a single one if its file names none. Commits ship in the first.
 	Stages []*StageRecord `protobuf:"bytes,170,rep,name=stages,proto3" json:"stages,omitempty"`
 	// The sequence of the newest release.
@@ -4454,6 +4474,13 @@ func (x *ServiceRecord) GetIgnoredHosts() []byte {
 func (x *ServiceRecord) GetUncountedHosts() []byte {
 	if x != nil {
 		return x.UncountedHosts
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetWaivedHosts() []byte {
+	if x != nil {
+		return x.WaivedHosts
 	}
 	return nil
 }
@@ -5002,8 +5029,10 @@ type StageRecord struct {
 	// The sequences of the releases that succeeded here and have been neither withdrawn nor barred since, oldest first.
 	Standing []uint64 `protobuf:"varint,5,rep,packed,name=standing,proto3" json:"standing,omitempty"`
 	// Those of them that the goal names because a host had nothing newer, in the order of naming, and the fleet time of the last naming.
-	Named         []*Release `protobuf:"bytes,6,rep,name=named,proto3" json:"named,omitempty"`
-	NamedMs       int64      `protobuf:"varint,7,opt,name=named_ms,json=namedMs,proto3" json:"named_ms,omitempty"`
+	Named   []*Release `protobuf:"bytes,6,rep,name=named,proto3" json:"named,omitempty"`
+	NamedMs int64      `protobuf:"varint,7,opt,name=named_ms,json=namedMs,proto3" json:"named_ms,omitempty"`
+	// Set from a rollout that has lost hosts here, until its build or its commits have succeeded.
+	HostLoss      *HostLoss `protobuf:"bytes,11400,opt,name=host_loss,json=hostLoss,proto3" json:"host_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5087,6 +5116,93 @@ func (x *StageRecord) GetNamedMs() int64 {
 	return 0
 }
 
+func (x *StageRecord) GetHostLoss() *HostLoss {
+	if x != nil {
+		return x.HostLoss
+	}
+	return nil
+}
+
+// Hosts fell silent or left after a rollout had told them to switch, and its build may be the cause.
+type HostLoss struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest such rollout, its build, and the seq of its newest commit.
+	Rollout string `protobuf:"bytes,1,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Build   string `protobuf:"bytes,2,opt,name=build,proto3" json:"build,omitempty"`
+	ToSeq   uint64 `protobuf:"varint,3,opt,name=to_seq,json=toSeq,proto3" json:"to_seq,omitempty"`
+	// The hosts that it and the tries before it have lost.
+	Hosts []byte `protobuf:"bytes,4,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// How many hosts have been lost in tries after the first, since the service was last frozen for that.
+	LostInRetries uint32 `protobuf:"varint,5,opt,name=lost_in_retries,json=lostInRetries,proto3" json:"lost_in_retries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostLoss) Reset() {
+	*x = HostLoss{}
+	mi := &file_log_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostLoss) ProtoMessage() {}
+
+func (x *HostLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_log_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostLoss.ProtoReflect.Descriptor instead.
+func (*HostLoss) Descriptor() ([]byte, []int) {
+	return file_log_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *HostLoss) GetRollout() string {
+	if x != nil {
+		return x.Rollout
+	}
+	return ""
+}
+
+func (x *HostLoss) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *HostLoss) GetToSeq() uint64 {
+	if x != nil {
+		return x.ToSeq
+	}
+	return 0
+}
+
+func (x *HostLoss) GetHosts() []byte {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *HostLoss) GetLostInRetries() uint32 {
+	if x != nil {
+		return x.LostInRetries
+	}
+	return 0
+}
+
 type WaitingRelease struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Release *Release               `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
@@ -5107,7 +5223,7 @@ type WaitingRelease struct {
 
 func (x *WaitingRelease) Reset() {
 	*x = WaitingRelease{}
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5119,7 +5235,7 @@ func (x *WaitingRelease) String() string {
 func (*WaitingRelease) ProtoMessage() {}
 
 func (x *WaitingRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[30]
+	mi := &file_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5132,7 +5248,7 @@ func (x *WaitingRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingRelease.ProtoReflect.Descriptor instead.
 func (*WaitingRelease) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{30}
+	return file_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WaitingRelease) GetRelease() *Release {
@@ -5195,7 +5311,7 @@ type EnterStage struct {
 
 func (x *EnterStage) Reset() {
 	*x = EnterStage{}
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5207,7 +5323,7 @@ func (x *EnterStage) String() string {
 func (*EnterStage) ProtoMessage() {}
 
 func (x *EnterStage) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[31]
+	mi := &file_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5220,7 +5336,7 @@ func (x *EnterStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterStage.ProtoReflect.Descriptor instead.
 func (*EnterStage) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{31}
+	return file_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *EnterStage) GetStage() uint32 {
@@ -5249,7 +5365,7 @@ type Rotate struct {
 
 func (x *Rotate) Reset() {
 	*x = Rotate{}
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5261,7 +5377,7 @@ func (x *Rotate) String() string {
 func (*Rotate) ProtoMessage() {}
 
 func (x *Rotate) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[32]
+	mi := &file_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5274,7 +5390,7 @@ func (x *Rotate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rotate.ProtoReflect.Descriptor instead.
 func (*Rotate) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{32}
+	return file_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Rotate) GetStage() uint32 {
@@ -5307,7 +5423,7 @@ type Turns struct {
 
 func (x *Turns) Reset() {
 	*x = Turns{}
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5319,7 +5435,7 @@ func (x *Turns) String() string {
 func (*Turns) ProtoMessage() {}
 
 func (x *Turns) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[33]
+	mi := &file_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5332,7 +5448,7 @@ func (x *Turns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turns.ProtoReflect.Descriptor instead.
 func (*Turns) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{33}
+	return file_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Turns) GetWaiting() []byte {
@@ -5389,7 +5505,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5401,7 +5517,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[34]
+	mi := &file_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5414,7 +5530,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{34}
+	return file_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Recall) GetRollout() string {
@@ -5484,7 +5600,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5496,7 +5612,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[35]
+	mi := &file_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5509,7 +5625,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{35}
+	return file_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Notice) GetId() string {
@@ -5623,7 +5739,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5635,7 +5751,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[36]
+	mi := &file_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5648,7 +5764,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{36}
+	return file_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Pin) GetId() string {
@@ -5731,7 +5847,7 @@ type Bar struct {
 
 func (x *Bar) Reset() {
 	*x = Bar{}
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5743,7 +5859,7 @@ func (x *Bar) String() string {
 func (*Bar) ProtoMessage() {}
 
 func (x *Bar) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[37]
+	mi := &file_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5756,7 +5872,7 @@ func (x *Bar) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bar.ProtoReflect.Descriptor instead.
 func (*Bar) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{37}
+	return file_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Bar) GetBuild() string {
@@ -5868,7 +5984,7 @@ type OrderReceipt struct {
 
 func (x *OrderReceipt) Reset() {
 	*x = OrderReceipt{}
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5880,7 +5996,7 @@ func (x *OrderReceipt) String() string {
 func (*OrderReceipt) ProtoMessage() {}
 
 func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[38]
+	mi := &file_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5893,7 +6009,7 @@ func (x *OrderReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderReceipt.ProtoReflect.Descriptor instead.
 func (*OrderReceipt) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{38}
+	return file_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *OrderReceipt) GetBy() string {
@@ -6046,7 +6162,7 @@ type KeyRecords struct {
 
 func (x *KeyRecords) Reset() {
 	*x = KeyRecords{}
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6058,7 +6174,7 @@ func (x *KeyRecords) String() string {
 func (*KeyRecords) ProtoMessage() {}
 
 func (x *KeyRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[39]
+	mi := &file_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6071,7 +6187,7 @@ func (x *KeyRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRecords.ProtoReflect.Descriptor instead.
 func (*KeyRecords) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{39}
+	return file_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *KeyRecords) GetLastSerial() uint64 {
@@ -6121,7 +6237,7 @@ type FileChange struct {
 
 func (x *FileChange) Reset() {
 	*x = FileChange{}
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6133,7 +6249,7 @@ func (x *FileChange) String() string {
 func (*FileChange) ProtoMessage() {}
 
 func (x *FileChange) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[40]
+	mi := &file_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6146,7 +6262,7 @@ func (x *FileChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange.ProtoReflect.Descriptor instead.
 func (*FileChange) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{40}
+	return file_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FileChange) GetKey() uint32 {
@@ -6195,7 +6311,7 @@ type BeginRound struct {
 
 func (x *BeginRound) Reset() {
 	*x = BeginRound{}
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6207,7 +6323,7 @@ func (x *BeginRound) String() string {
 func (*BeginRound) ProtoMessage() {}
 
 func (x *BeginRound) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[41]
+	mi := &file_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6220,7 +6336,7 @@ func (x *BeginRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRound.ProtoReflect.Descriptor instead.
 func (*BeginRound) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{41}
+	return file_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *BeginRound) GetCommit() string {
@@ -6250,7 +6366,7 @@ type DroppedHold struct {
 
 func (x *DroppedHold) Reset() {
 	*x = DroppedHold{}
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6262,7 +6378,7 @@ func (x *DroppedHold) String() string {
 func (*DroppedHold) ProtoMessage() {}
 
 func (x *DroppedHold) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[42]
+	mi := &file_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6275,7 +6391,7 @@ func (x *DroppedHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DroppedHold.ProtoReflect.Descriptor instead.
 func (*DroppedHold) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{42}
+	return file_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DroppedHold) GetCommit() *Commit {
@@ -6303,7 +6419,7 @@ type BadFindings struct {
 
 func (x *BadFindings) Reset() {
 	*x = BadFindings{}
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6315,7 +6431,7 @@ func (x *BadFindings) String() string {
 func (*BadFindings) ProtoMessage() {}
 
 func (x *BadFindings) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[43]
+	mi := &file_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6328,7 +6444,7 @@ func (x *BadFindings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BadFindings.ProtoReflect.Descriptor instead.
 func (*BadFindings) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{43}
+	return file_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *BadFindings) GetRollout() string {
@@ -6362,7 +6478,7 @@ type Baseline struct {
 
 func (x *Baseline) Reset() {
 	*x = Baseline{}
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6374,7 +6490,7 @@ func (x *Baseline) String() string {
 func (*Baseline) ProtoMessage() {}
 
 func (x *Baseline) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[44]
+	mi := &file_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6387,7 +6503,7 @@ func (x *Baseline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Baseline.ProtoReflect.Descriptor instead.
 func (*Baseline) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{44}
+	return file_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Baseline) GetStage() uint32 {
@@ -6442,7 +6558,7 @@ type Figure struct {
 
 func (x *Figure) Reset() {
 	*x = Figure{}
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6454,7 +6570,7 @@ func (x *Figure) String() string {
 func (*Figure) ProtoMessage() {}
 
 func (x *Figure) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[45]
+	mi := &file_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6467,7 +6583,7 @@ func (x *Figure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Figure.ProtoReflect.Descriptor instead.
 func (*Figure) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{45}
+	return file_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Figure) GetQuery() string {
@@ -6509,7 +6625,7 @@ type EarlyWaves struct {
 
 func (x *EarlyWaves) Reset() {
 	*x = EarlyWaves{}
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6521,7 +6637,7 @@ func (x *EarlyWaves) String() string {
 func (*EarlyWaves) ProtoMessage() {}
 
 func (x *EarlyWaves) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[46]
+	mi := &file_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6534,7 +6650,7 @@ func (x *EarlyWaves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlyWaves.ProtoReflect.Descriptor instead.
 func (*EarlyWaves) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{46}
+	return file_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *EarlyWaves) GetBuild() string {
@@ -6563,7 +6679,7 @@ type PinClaim struct {
 
 func (x *PinClaim) Reset() {
 	*x = PinClaim{}
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6575,7 +6691,7 @@ func (x *PinClaim) String() string {
 func (*PinClaim) ProtoMessage() {}
 
 func (x *PinClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[47]
+	mi := &file_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6588,7 +6704,7 @@ func (x *PinClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinClaim.ProtoReflect.Descriptor instead.
 func (*PinClaim) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{47}
+	return file_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PinClaim) GetBy() string {
@@ -6624,7 +6740,7 @@ type VariableEdit struct {
 
 func (x *VariableEdit) Reset() {
 	*x = VariableEdit{}
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6636,7 +6752,7 @@ func (x *VariableEdit) String() string {
 func (*VariableEdit) ProtoMessage() {}
 
 func (x *VariableEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[48]
+	mi := &file_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6649,7 +6765,7 @@ func (x *VariableEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VariableEdit.ProtoReflect.Descriptor instead.
 func (*VariableEdit) Descriptor() ([]byte, []int) {
-	return file_log_proto_rawDescGZIP(), []int{48}
+	return file_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *VariableEdit) GetRevision() uint32 {
@@ -6687,7 +6803,7 @@ type StartCanaryRound_Side struct {
 
 func (x *StartCanaryRound_Side) Reset() {
 	*x = StartCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6699,7 +6815,7 @@ func (x *StartCanaryRound_Side) String() string {
 func (*StartCanaryRound_Side) ProtoMessage() {}
 
 func (x *StartCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[51]
+	mi := &file_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6759,7 +6875,7 @@ type EndCanaryRound_Side struct {
 
 func (x *EndCanaryRound_Side) Reset() {
 	*x = EndCanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[52]
+	mi := &file_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6771,7 +6887,7 @@ func (x *EndCanaryRound_Side) String() string {
 func (*EndCanaryRound_Side) ProtoMessage() {}
 
 func (x *EndCanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[52]
+	mi := &file_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6851,7 +6967,7 @@ type CanaryRound_Side struct {
 
 func (x *CanaryRound_Side) Reset() {
 	*x = CanaryRound_Side{}
-	mi := &file_log_proto_msgTypes[53]
+	mi := &file_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6863,7 +6979,7 @@ func (x *CanaryRound_Side) String() string {
 func (*CanaryRound_Side) ProtoMessage() {}
 
 func (x *CanaryRound_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_log_proto_msgTypes[53]
+	mi := &file_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7137,14 +7253,16 @@ const file_log_proto_rawDesc = "" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x18\n" +
 	"\abecause\x18\x02 \x01(\tR\abecause\x12#\n" +
 	"\x02at\x18\x03 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x14\n" +
-	"\x05cargo\x18\x04 \x01(\tR\x05cargo\"\xc9\x01\n" +
+	"\x05cargo\x18\x04 \x01(\tR\x05cargo\"\x8b\x02\n" +
 	"\bOpenWave\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x12\n" +
 	"\x04wave\x18\x02 \x01(\rR\x04wave\x12\x1b\n" +
 	"\tadd_hosts\x18\x03 \x01(\fR\baddHosts\x12\x1a\n" +
 	"\bfindings\x18\x04 \x03(\tR\bfindings\x12!\n" +
 	"\frestart_bake\x18\x05 \x01(\bR\vrestartBake\x123\n" +
-	"\bbaseline\x18\xd0A \x01(\v2\x16.fleetwave.v1.BaselineR\bbaseline\"U\n" +
+	"\bbaseline\x18\xd0A \x01(\v2\x16.fleetwave.v1.BaselineR\bbaseline\x12\"\n" +
+	"\fsilent_hosts\x18\x88Y \x01(\fR\vsilentHosts\x12\x1c\n" +
+	"\track_size\x18\x89Y \x01(\rR\brackSize\"U\n" +
 	"\tReachWave\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x12\n" +
 	"\x04wave\x18\x02 \x01(\rR\x04wave\x12\x1a\n" +
@@ -7276,7 +7394,7 @@ const file_log_proto_rawDesc = "" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
 	"fromBackup\x12?\n" +
 	"\rfleet_freezes\x18\xa0Q \x03(\v2\x19.fleetwave.v1.FleetFreezeR\ffleetFreezes\x12$\n" +
-	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xe5\x1d\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\x89\x1e\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12\x1d\n" +
 	"\tfollowers\x18\xe8R \x03(\tR\tfollowers\x12=\n" +
@@ -7347,7 +7465,8 @@ const file_log_proto_rawDesc = "" +
 	"\tincidents\x18h \x03(\v2\x16.fleetwave.v1.IncidentR\tincidents\x12*\n" +
 	"\x05turns\x18\xa0\x01 \x01(\v2\x13.fleetwave.v1.TurnsR\x05turns\x12$\n" +
 	"\rignored_hosts\x18\xa1\x01 \x01(\fR\fignoredHosts\x12(\n" +
-	"\x0funcounted_hosts\x18\x8cG \x01(\fR\x0euncountedHosts\x122\n" +
+	"\x0funcounted_hosts\x18\x8cG \x01(\fR\x0euncountedHosts\x12\"\n" +
+	"\fwaived_hosts\x18\x88Y \x01(\fR\vwaivedHosts\x122\n" +
 	"\x06stages\x18\xaa\x01 \x03(\v2\x19.fleetwave.v1.StageRecordR\x06stages\x12$\n" +
 	"\rlast_sequence\x18\xab\x01 \x01(\x04R\flastSequence\x120\n" +
 	"\x05forge\x18\xfa\x01 \x01(\v2\x19.fleetwave.v1.ForgeRecordR\x05forge\x129\n" +
@@ -7407,7 +7526,7 @@ const file_log_proto_rawDesc = "" +
 	"\bwound_up\x18\xd4/ \x01(\bR\awoundUp\x1a<\n" +
 	"\x0eChecksumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\aR\x05value:\x028\x01\"\x86\x02\n" +
+	"\x05value\x18\x02 \x01(\aR\x05value:\x028\x01\"\xbc\x02\n" +
 	"\vStageRecord\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12)\n" +
 	"\x04good\x18\x02 \x03(\v2\x15.fleetwave.v1.ReleaseR\x04good\x126\n" +
@@ -7415,7 +7534,14 @@ const file_log_proto_rawDesc = "" +
 	"\breverted\x18\x04 \x03(\x04R\breverted\x12\x1a\n" +
 	"\bstanding\x18\x05 \x03(\x04R\bstanding\x12+\n" +
 	"\x05named\x18\x06 \x03(\v2\x15.fleetwave.v1.ReleaseR\x05named\x12\x19\n" +
-	"\bnamed_ms\x18\a \x01(\x03R\anamedMs\"\xa6\x02\n" +
+	"\bnamed_ms\x18\a \x01(\x03R\anamedMs\x124\n" +
+	"\thost_loss\x18\x88Y \x01(\v2\x16.fleetwave.v1.HostLossR\bhostLoss\"\x8f\x01\n" +
+	"\bHostLoss\x12\x18\n" +
+	"\arollout\x18\x01 \x01(\tR\arollout\x12\x14\n" +
+	"\x05build\x18\x02 \x01(\tR\x05build\x12\x15\n" +
+	"\x06to_seq\x18\x03 \x01(\x04R\x05toSeq\x12\x14\n" +
+	"\x05hosts\x18\x04 \x01(\fR\x05hosts\x12&\n" +
+	"\x0flost_in_retries\x18\x05 \x01(\rR\rlostInRetries\"\xa6\x02\n" +
 	"\x0eWaitingRelease\x12/\n" +
 	"\arelease\x18\x01 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12)\n" +
 	"\x05since\x18\x02 \x01(\v2\x13.fleetwave.v1.StampR\x05since\x12\x1f\n" +
@@ -7570,7 +7696,7 @@ func file_log_proto_rawDescGZIP() []byte {
 }
 
 var file_log_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_log_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_log_proto_goTypes = []any{
 	(SettingsChange_State)(0),       // 0: fleetwave.v1.SettingsChange.State
 	(*Command)(nil),                 // 1: fleetwave.v1.Command
@@ -7603,304 +7729,306 @@ var file_log_proto_goTypes = []any{
 	(*ForgeRecord)(nil),             // 28: fleetwave.v1.ForgeRecord
 	(*ForgeReport)(nil),             // 29: fleetwave.v1.ForgeReport
 	(*StageRecord)(nil),             // 30: fleetwave.v1.StageRecord
-	(*WaitingRelease)(nil),          // 31: fleetwave.v1.WaitingRelease
-	(*EnterStage)(nil),              // 32: fleetwave.v1.EnterStage
-	(*Rotate)(nil),                  // 33: fleetwave.v1.Rotate
-	(*Turns)(nil),                   // 34: fleetwave.v1.Turns
-	(*Recall)(nil),                  // 35: fleetwave.v1.Recall
-	(*Notice)(nil),                  // 36: fleetwave.v1.Notice
-	(*Pin)(nil),                     // 37: fleetwave.v1.Pin
-	(*Bar)(nil),                     // 38: fleetwave.v1.Bar
-	(*OrderReceipt)(nil),            // 39: fleetwave.v1.OrderReceipt
-	(*KeyRecords)(nil),              // 40: fleetwave.v1.KeyRecords
-	(*FileChange)(nil),              // 41: fleetwave.v1.FileChange
-	(*BeginRound)(nil),              // 42: fleetwave.v1.BeginRound
-	(*DroppedHold)(nil),             // 43: fleetwave.v1.DroppedHold
-	(*BadFindings)(nil),             // 44: fleetwave.v1.BadFindings
-	(*Baseline)(nil),                // 45: fleetwave.v1.Baseline
-	(*Figure)(nil),                  // 46: fleetwave.v1.Figure
-	(*EarlyWaves)(nil),              // 47: fleetwave.v1.EarlyWaves
-	(*PinClaim)(nil),                // 48: fleetwave.v1.PinClaim
-	(*VariableEdit)(nil),            // 49: fleetwave.v1.VariableEdit
-	nil,                             // 50: fleetwave.v1.StoresAway.SinceMsEntry
-	nil,                             // 51: fleetwave.v1.Succeed.ReasonsEntry
-	(*StartCanaryRound_Side)(nil),   // 52: fleetwave.v1.StartCanaryRound.Side
-	(*EndCanaryRound_Side)(nil),     // 53: fleetwave.v1.EndCanaryRound.Side
-	(*CanaryRound_Side)(nil),        // 54: fleetwave.v1.CanaryRound.Side
-	nil,                             // 55: fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	nil,                             // 56: fleetwave.v1.ForgeReport.ChecksumsEntry
-	nil,                             // 57: fleetwave.v1.VariableEdit.SetEntry
-	(*Stamp)(nil),                   // 58: fleetwave.v1.Stamp
-	(*PermitScope)(nil),             // 59: fleetwave.v1.PermitScope
-	(*Node)(nil),                    // 60: fleetwave.v1.Node
-	(*Goal)(nil),                    // 61: fleetwave.v1.Goal
-	(*MemberList)(nil),              // 62: fleetwave.v1.MemberList
-	(*ChangeNodeRequest)(nil),       // 63: fleetwave.v1.ChangeNodeRequest
-	(*Limits)(nil),                  // 64: fleetwave.v1.Limits
-	(*SetAccessRequest)(nil),        // 65: fleetwave.v1.SetAccessRequest
-	(*ChangeControllerRequest)(nil), // 66: fleetwave.v1.ChangeControllerRequest
-	(*RevokeTokensRequest)(nil),     // 67: fleetwave.v1.RevokeTokensRequest
-	(*Keys)(nil),                    // 68: fleetwave.v1.Keys
-	(*Service)(nil),                 // 69: fleetwave.v1.Service
-	(*ServiceOrder)(nil),            // 70: fleetwave.v1.ServiceOrder
-	(*KeepRequest)(nil),             // 71: fleetwave.v1.KeepRequest
-	(*Secret)(nil),                  // 72: fleetwave.v1.Secret
-	(*DeleteSecretRequest)(nil),     // 73: fleetwave.v1.DeleteSecretRequest
-	(*RegisterBuildRequest)(nil),    // 74: fleetwave.v1.RegisterBuildRequest
-	(*Build)(nil),                   // 75: fleetwave.v1.Build
-	(*ObserveCommitsRequest)(nil),   // 76: fleetwave.v1.ObserveCommitsRequest
-	(*FinishCommitRequest)(nil),     // 77: fleetwave.v1.FinishCommitRequest
-	(*RebuildRequest)(nil),          // 78: fleetwave.v1.RebuildRequest
-	(*CommitOrder)(nil),             // 79: fleetwave.v1.CommitOrder
-	(*Done)(nil),                    // 80: fleetwave.v1.Done
-	(*SingleRun)(nil),               // 81: fleetwave.v1.SingleRun
-	(*ResolveRequest)(nil),          // 82: fleetwave.v1.ResolveRequest
-	(*PinRequest)(nil),              // 83: fleetwave.v1.PinRequest
-	(*UnpinRequest)(nil),            // 84: fleetwave.v1.UnpinRequest
-	(*TryRequest)(nil),              // 85: fleetwave.v1.TryRequest
-	(*TryoutReport)(nil),            // 86: fleetwave.v1.TryoutReport
-	(*HotfixRequest)(nil),           // 87: fleetwave.v1.HotfixRequest
-	(*HotfixReport)(nil),            // 88: fleetwave.v1.HotfixReport
-	(*SetVariablesRequest)(nil),     // 89: fleetwave.v1.SetVariablesRequest
-	(*FreezeFleetRequest)(nil),      // 90: fleetwave.v1.FreezeFleetRequest
-	(*ThawFleetRequest)(nil),        // 91: fleetwave.v1.ThawFleetRequest
-	(*PublishRequest)(nil),          // 92: fleetwave.v1.PublishRequest
-	(*FinishRevertRequest)(nil),     // 93: fleetwave.v1.FinishRevertRequest
-	(*StartRolloutRequest)(nil),     // 94: fleetwave.v1.StartRolloutRequest
-	(*RollbackRequest)(nil),         // 95: fleetwave.v1.RollbackRequest
-	(*SteerRequest)(nil),            // 96: fleetwave.v1.SteerRequest
-	(*RestartRequest)(nil),          // 97: fleetwave.v1.RestartRequest
-	(*BeginRestart)(nil),            // 98: fleetwave.v1.BeginRestart
-	(*LiftBarRequest)(nil),          // 99: fleetwave.v1.LiftBarRequest
-	(*ChangeTurns)(nil),             // 100: fleetwave.v1.ChangeTurns
-	(*HostNotes)(nil),               // 101: fleetwave.v1.HostNotes
-	(*ApproveRequest)(nil),          // 102: fleetwave.v1.ApproveRequest
-	(Role)(0),                       // 103: fleetwave.v1.Role
-	(*Selector)(nil),                // 104: fleetwave.v1.Selector
-	(Cause)(0),                      // 105: fleetwave.v1.Cause
-	(*Run)(nil),                     // 106: fleetwave.v1.Run
-	(*SecretRef)(nil),               // 107: fleetwave.v1.SecretRef
-	(*AuditRecord)(nil),             // 108: fleetwave.v1.AuditRecord
-	(*Access)(nil),                  // 109: fleetwave.v1.Access
-	(*FleetFreeze)(nil),             // 110: fleetwave.v1.FleetFreeze
-	(*DueRollback)(nil),             // 111: fleetwave.v1.DueRollback
-	(*Lingering)(nil),               // 112: fleetwave.v1.Lingering
-	(*Release)(nil),                 // 113: fleetwave.v1.Release
-	(*Rollout)(nil),                 // 114: fleetwave.v1.Rollout
-	(*Policy)(nil),                  // 115: fleetwave.v1.Policy
-	(*Restart)(nil),                 // 116: fleetwave.v1.Restart
-	(*Commit)(nil),                  // 117: fleetwave.v1.Commit
-	(*CanaryRun)(nil),               // 118: fleetwave.v1.CanaryRun
-	(*Incident)(nil),                // 119: fleetwave.v1.Incident
-	(*Hotfix)(nil),                  // 120: fleetwave.v1.Hotfix
-	(*DeliverySums)(nil),            // 121: fleetwave.v1.DeliverySums
-	(*Tryout)(nil),                  // 122: fleetwave.v1.Tryout
-	(*Proposal)(nil),                // 123: fleetwave.v1.Proposal
-	(*Source)(nil),                  // 124: fleetwave.v1.Source
-	(*PinStatus)(nil),               // 125: fleetwave.v1.PinStatus
-	(*ApplyServiceResponse)(nil),    // 126: fleetwave.v1.ApplyServiceResponse
-	(*OrderTarget)(nil),             // 127: fleetwave.v1.OrderTarget
-	(CanaryRun_Result)(0),           // 128: fleetwave.v1.CanaryRun.Result
+	(*HostLoss)(nil),                // 31: fleetwave.v1.HostLoss
+	(*WaitingRelease)(nil),          // 32: fleetwave.v1.WaitingRelease
+	(*EnterStage)(nil),              // 33: fleetwave.v1.EnterStage
+	(*Rotate)(nil),                  // 34: fleetwave.v1.Rotate
+	(*Turns)(nil),                   // 35: fleetwave.v1.Turns
+	(*Recall)(nil),                  // 36: fleetwave.v1.Recall
+	(*Notice)(nil),                  // 37: fleetwave.v1.Notice
+	(*Pin)(nil),                     // 38: fleetwave.v1.Pin
+	(*Bar)(nil),                     // 39: fleetwave.v1.Bar
+	(*OrderReceipt)(nil),            // 40: fleetwave.v1.OrderReceipt
+	(*KeyRecords)(nil),              // 41: fleetwave.v1.KeyRecords
+	(*FileChange)(nil),              // 42: fleetwave.v1.FileChange
+	(*BeginRound)(nil),              // 43: fleetwave.v1.BeginRound
+	(*DroppedHold)(nil),             // 44: fleetwave.v1.DroppedHold
+	(*BadFindings)(nil),             // 45: fleetwave.v1.BadFindings
+	(*Baseline)(nil),                // 46: fleetwave.v1.Baseline
+	(*Figure)(nil),                  // 47: fleetwave.v1.Figure
+	(*EarlyWaves)(nil),              // 48: fleetwave.v1.EarlyWaves
+	(*PinClaim)(nil),                // 49: fleetwave.v1.PinClaim
+	(*VariableEdit)(nil),            // 50: fleetwave.v1.VariableEdit
+	nil,                             // 51: fleetwave.v1.StoresAway.SinceMsEntry
+	nil,                             // 52: fleetwave.v1.Succeed.ReasonsEntry
+	(*StartCanaryRound_Side)(nil),   // 53: fleetwave.v1.StartCanaryRound.Side
+	(*EndCanaryRound_Side)(nil),     // 54: fleetwave.v1.EndCanaryRound.Side
+	(*CanaryRound_Side)(nil),        // 55: fleetwave.v1.CanaryRound.Side
+	nil,                             // 56: fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	nil,                             // 57: fleetwave.v1.ForgeReport.ChecksumsEntry
+	nil,                             // 58: fleetwave.v1.VariableEdit.SetEntry
+	(*Stamp)(nil),                   // 59: fleetwave.v1.Stamp
+	(*PermitScope)(nil),             // 60: fleetwave.v1.PermitScope
+	(*Node)(nil),                    // 61: fleetwave.v1.Node
+	(*Goal)(nil),                    // 62: fleetwave.v1.Goal
+	(*MemberList)(nil),              // 63: fleetwave.v1.MemberList
+	(*ChangeNodeRequest)(nil),       // 64: fleetwave.v1.ChangeNodeRequest
+	(*Limits)(nil),                  // 65: fleetwave.v1.Limits
+	(*SetAccessRequest)(nil),        // 66: fleetwave.v1.SetAccessRequest
+	(*ChangeControllerRequest)(nil), // 67: fleetwave.v1.ChangeControllerRequest
+	(*RevokeTokensRequest)(nil),     // 68: fleetwave.v1.RevokeTokensRequest
+	(*Keys)(nil),                    // 69: fleetwave.v1.Keys
+	(*Service)(nil),                 // 70: fleetwave.v1.Service
+	(*ServiceOrder)(nil),            // 71: fleetwave.v1.ServiceOrder
+	(*KeepRequest)(nil),             // 72: fleetwave.v1.KeepRequest
+	(*Secret)(nil),                  // 73: fleetwave.v1.Secret
+	(*DeleteSecretRequest)(nil),     // 74: fleetwave.v1.DeleteSecretRequest
+	(*RegisterBuildRequest)(nil),    // 75: fleetwave.v1.RegisterBuildRequest
+	(*Build)(nil),                   // 76: fleetwave.v1.Build
+	(*ObserveCommitsRequest)(nil),   // 77: fleetwave.v1.ObserveCommitsRequest
+	(*FinishCommitRequest)(nil),     // 78: fleetwave.v1.FinishCommitRequest
+	(*RebuildRequest)(nil),          // 79: fleetwave.v1.RebuildRequest
+	(*CommitOrder)(nil),             // 80: fleetwave.v1.CommitOrder
+	(*Done)(nil),                    // 81: fleetwave.v1.Done
+	(*SingleRun)(nil),               // 82: fleetwave.v1.SingleRun
+	(*ResolveRequest)(nil),          // 83: fleetwave.v1.ResolveRequest
+	(*PinRequest)(nil),              // 84: fleetwave.v1.PinRequest
+	(*UnpinRequest)(nil),            // 85: fleetwave.v1.UnpinRequest
+	(*TryRequest)(nil),              // 86: fleetwave.v1.TryRequest
+	(*TryoutReport)(nil),            // 87: fleetwave.v1.TryoutReport
+	(*HotfixRequest)(nil),           // 88: fleetwave.v1.HotfixRequest
+	(*HotfixReport)(nil),            // 89: fleetwave.v1.HotfixReport
+	(*SetVariablesRequest)(nil),     // 90: fleetwave.v1.SetVariablesRequest
+	(*FreezeFleetRequest)(nil),      // 91: fleetwave.v1.FreezeFleetRequest
+	(*ThawFleetRequest)(nil),        // 92: fleetwave.v1.ThawFleetRequest
+	(*PublishRequest)(nil),          // 93: fleetwave.v1.PublishRequest
+	(*FinishRevertRequest)(nil),     // 94: fleetwave.v1.FinishRevertRequest
+	(*StartRolloutRequest)(nil),     // 95: fleetwave.v1.StartRolloutRequest
+	(*RollbackRequest)(nil),         // 96: fleetwave.v1.RollbackRequest
+	(*SteerRequest)(nil),            // 97: fleetwave.v1.SteerRequest
+	(*RestartRequest)(nil),          // 98: fleetwave.v1.RestartRequest
+	(*BeginRestart)(nil),            // 99: fleetwave.v1.BeginRestart
+	(*LiftBarRequest)(nil),          // 100: fleetwave.v1.LiftBarRequest
+	(*ChangeTurns)(nil),             // 101: fleetwave.v1.ChangeTurns
+	(*HostNotes)(nil),               // 102: fleetwave.v1.HostNotes
+	(*ApproveRequest)(nil),          // 103: fleetwave.v1.ApproveRequest
+	(Role)(0),                       // 104: fleetwave.v1.Role
+	(*Selector)(nil),                // 105: fleetwave.v1.Selector
+	(Cause)(0),                      // 106: fleetwave.v1.Cause
+	(*Run)(nil),                     // 107: fleetwave.v1.Run
+	(*SecretRef)(nil),               // 108: fleetwave.v1.SecretRef
+	(*AuditRecord)(nil),             // 109: fleetwave.v1.AuditRecord
+	(*Access)(nil),                  // 110: fleetwave.v1.Access
+	(*FleetFreeze)(nil),             // 111: fleetwave.v1.FleetFreeze
+	(*DueRollback)(nil),             // 112: fleetwave.v1.DueRollback
+	(*Lingering)(nil),               // 113: fleetwave.v1.Lingering
+	(*Release)(nil),                 // 114: fleetwave.v1.Release
+	(*Rollout)(nil),                 // 115: fleetwave.v1.Rollout
+	(*Policy)(nil),                  // 116: fleetwave.v1.Policy
+	(*Restart)(nil),                 // 117: fleetwave.v1.Restart
+	(*Commit)(nil),                  // 118: fleetwave.v1.Commit
+	(*CanaryRun)(nil),               // 119: fleetwave.v1.CanaryRun
+	(*Incident)(nil),                // 120: fleetwave.v1.Incident
+	(*Hotfix)(nil),                  // 121: fleetwave.v1.Hotfix
+	(*DeliverySums)(nil),            // 122: fleetwave.v1.DeliverySums
+	(*Tryout)(nil),                  // 123: fleetwave.v1.Tryout
+	(*Proposal)(nil),                // 124: fleetwave.v1.Proposal
+	(*Source)(nil),                  // 125: fleetwave.v1.Source
+	(*PinStatus)(nil),               // 126: fleetwave.v1.PinStatus
+	(*ApplyServiceResponse)(nil),    // 127: fleetwave.v1.ApplyServiceResponse
+	(*OrderTarget)(nil),             // 128: fleetwave.v1.OrderTarget
+	(CanaryRun_Result)(0),           // 129: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
-	58,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
-	58,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
-	59,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
-	60,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
+	59,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
+	59,  // 1: fleetwave.v1.Command.decided:type_name -> fleetwave.v1.Stamp
+	60,  // 2: fleetwave.v1.Command.drained:type_name -> fleetwave.v1.PermitScope
+	61,  // 3: fleetwave.v1.Command.unknown_caller:type_name -> fleetwave.v1.Node
 	7,   // 4: fleetwave.v1.Command.stores_away:type_name -> fleetwave.v1.StoresAway
-	39,  // 5: fleetwave.v1.Command.receipt:type_name -> fleetwave.v1.OrderReceipt
-	61,  // 6: fleetwave.v1.Command.last_goal:type_name -> fleetwave.v1.Goal
+	40,  // 5: fleetwave.v1.Command.receipt:type_name -> fleetwave.v1.OrderReceipt
+	62,  // 6: fleetwave.v1.Command.last_goal:type_name -> fleetwave.v1.Goal
 	2,   // 7: fleetwave.v1.Command.begin_term:type_name -> fleetwave.v1.BeginTerm
-	62,  // 8: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
+	63,  // 8: fleetwave.v1.Command.merge_member_list:type_name -> fleetwave.v1.MemberList
 	3,   // 9: fleetwave.v1.Command.enrol:type_name -> fleetwave.v1.Enrolments
-	60,  // 10: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
-	60,  // 11: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
-	63,  // 12: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
+	61,  // 10: fleetwave.v1.Command.introduce:type_name -> fleetwave.v1.Node
+	61,  // 11: fleetwave.v1.Command.move_node:type_name -> fleetwave.v1.Node
+	64,  // 12: fleetwave.v1.Command.change_node:type_name -> fleetwave.v1.ChangeNodeRequest
 	5,   // 13: fleetwave.v1.Command.create_token:type_name -> fleetwave.v1.Token
-	64,  // 14: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
-	65,  // 15: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
-	66,  // 16: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
-	67,  // 17: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
-	68,  // 18: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
-	69,  // 19: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
-	70,  // 20: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
-	70,  // 21: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
-	70,  // 22: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
-	71,  // 23: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
-	72,  // 24: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
-	73,  // 25: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
-	33,  // 26: fleetwave.v1.Command.rotate:type_name -> fleetwave.v1.Rotate
-	74,  // 27: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
+	65,  // 14: fleetwave.v1.Command.set_limits:type_name -> fleetwave.v1.Limits
+	66,  // 15: fleetwave.v1.Command.set_access:type_name -> fleetwave.v1.SetAccessRequest
+	67,  // 16: fleetwave.v1.Command.change_controller:type_name -> fleetwave.v1.ChangeControllerRequest
+	68,  // 17: fleetwave.v1.Command.revoke_tokens:type_name -> fleetwave.v1.RevokeTokensRequest
+	69,  // 18: fleetwave.v1.Command.rotate_keys:type_name -> fleetwave.v1.Keys
+	70,  // 19: fleetwave.v1.Command.apply_service:type_name -> fleetwave.v1.Service
+	71,  // 20: fleetwave.v1.Command.delete_service:type_name -> fleetwave.v1.ServiceOrder
+	71,  // 21: fleetwave.v1.Command.freeze:type_name -> fleetwave.v1.ServiceOrder
+	71,  // 22: fleetwave.v1.Command.thaw:type_name -> fleetwave.v1.ServiceOrder
+	72,  // 23: fleetwave.v1.Command.keep:type_name -> fleetwave.v1.KeepRequest
+	73,  // 24: fleetwave.v1.Command.set_secret:type_name -> fleetwave.v1.Secret
+	74,  // 25: fleetwave.v1.Command.delete_secret:type_name -> fleetwave.v1.DeleteSecretRequest
+	34,  // 26: fleetwave.v1.Command.rotate:type_name -> fleetwave.v1.Rotate
+	75,  // 27: fleetwave.v1.Command.register_build:type_name -> fleetwave.v1.RegisterBuildRequest
 	6,   // 28: fleetwave.v1.Command.build_stored:type_name -> fleetwave.v1.BuildStored
-	75,  // 29: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
+	76,  // 29: fleetwave.v1.Command.recover_build:type_name -> fleetwave.v1.Build
 	8,   // 30: fleetwave.v1.Command.give_up_builds:type_name -> fleetwave.v1.GiveUpBuilds
-	76,  // 31: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
-	77,  // 32: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
+	77,  // 31: fleetwave.v1.Command.observe_commits:type_name -> fleetwave.v1.ObserveCommitsRequest
+	78,  // 32: fleetwave.v1.Command.finish_commit:type_name -> fleetwave.v1.FinishCommitRequest
 	9,   // 33: fleetwave.v1.Command.prefetch_next:type_name -> fleetwave.v1.Pick
 	9,   // 34: fleetwave.v1.Command.depart:type_name -> fleetwave.v1.Pick
-	78,  // 35: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
-	79,  // 36: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
-	79,  // 37: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
-	79,  // 38: fleetwave.v1.Command.accept_tip:type_name -> fleetwave.v1.CommitOrder
-	80,  // 39: fleetwave.v1.Command.follow_rollback:type_name -> fleetwave.v1.Done
-	80,  // 40: fleetwave.v1.Command.end_lingering:type_name -> fleetwave.v1.Done
-	81,  // 41: fleetwave.v1.Command.permit_run:type_name -> fleetwave.v1.SingleRun
-	82,  // 42: fleetwave.v1.Command.resolve:type_name -> fleetwave.v1.ResolveRequest
-	83,  // 43: fleetwave.v1.Command.pin:type_name -> fleetwave.v1.PinRequest
-	84,  // 44: fleetwave.v1.Command.unpin:type_name -> fleetwave.v1.UnpinRequest
-	85,  // 45: fleetwave.v1.Command.try:type_name -> fleetwave.v1.TryRequest
-	86,  // 46: fleetwave.v1.Command.report_tryout:type_name -> fleetwave.v1.TryoutReport
-	80,  // 47: fleetwave.v1.Command.start_tryout:type_name -> fleetwave.v1.Done
-	87,  // 48: fleetwave.v1.Command.hotfix:type_name -> fleetwave.v1.HotfixRequest
-	88,  // 49: fleetwave.v1.Command.report_hotfix:type_name -> fleetwave.v1.HotfixReport
-	89,  // 50: fleetwave.v1.Command.set_variables:type_name -> fleetwave.v1.SetVariablesRequest
-	90,  // 51: fleetwave.v1.Command.freeze_fleet:type_name -> fleetwave.v1.FreezeFleetRequest
-	91,  // 52: fleetwave.v1.Command.thaw_fleet:type_name -> fleetwave.v1.ThawFleetRequest
-	42,  // 53: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
-	92,  // 54: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
+	79,  // 35: fleetwave.v1.Command.rebuild:type_name -> fleetwave.v1.RebuildRequest
+	80,  // 36: fleetwave.v1.Command.hold_commit:type_name -> fleetwave.v1.CommitOrder
+	80,  // 37: fleetwave.v1.Command.free_commit:type_name -> fleetwave.v1.CommitOrder
+	80,  // 38: fleetwave.v1.Command.accept_tip:type_name -> fleetwave.v1.CommitOrder
+	81,  // 39: fleetwave.v1.Command.follow_rollback:type_name -> fleetwave.v1.Done
+	81,  // 40: fleetwave.v1.Command.end_lingering:type_name -> fleetwave.v1.Done
+	82,  // 41: fleetwave.v1.Command.permit_run:type_name -> fleetwave.v1.SingleRun
+	83,  // 42: fleetwave.v1.Command.resolve:type_name -> fleetwave.v1.ResolveRequest
+	84,  // 43: fleetwave.v1.Command.pin:type_name -> fleetwave.v1.PinRequest
+	85,  // 44: fleetwave.v1.Command.unpin:type_name -> fleetwave.v1.UnpinRequest
+	86,  // 45: fleetwave.v1.Command.try:type_name -> fleetwave.v1.TryRequest
+	87,  // 46: fleetwave.v1.Command.report_tryout:type_name -> fleetwave.v1.TryoutReport
+	81,  // 47: fleetwave.v1.Command.start_tryout:type_name -> fleetwave.v1.Done
+	88,  // 48: fleetwave.v1.Command.hotfix:type_name -> fleetwave.v1.HotfixRequest
+	89,  // 49: fleetwave.v1.Command.report_hotfix:type_name -> fleetwave.v1.HotfixReport
+	90,  // 50: fleetwave.v1.Command.set_variables:type_name -> fleetwave.v1.SetVariablesRequest
+	91,  // 51: fleetwave.v1.Command.freeze_fleet:type_name -> fleetwave.v1.FreezeFleetRequest
+	92,  // 52: fleetwave.v1.Command.thaw_fleet:type_name -> fleetwave.v1.ThawFleetRequest
+	43,  // 53: fleetwave.v1.Command.begin_round:type_name -> fleetwave.v1.BeginRound
+	93,  // 54: fleetwave.v1.Command.publish:type_name -> fleetwave.v1.PublishRequest
 	14,  // 55: fleetwave.v1.Command.begin_incident:type_name -> fleetwave.v1.Fail
-	93,  // 56: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
+	94,  // 56: fleetwave.v1.Command.finish_revert:type_name -> fleetwave.v1.FinishRevertRequest
 	29,  // 57: fleetwave.v1.Command.forge_report:type_name -> fleetwave.v1.ForgeReport
-	94,  // 58: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
+	95,  // 58: fleetwave.v1.Command.start_rollout:type_name -> fleetwave.v1.StartRolloutRequest
 	10,  // 59: fleetwave.v1.Command.open_wave:type_name -> fleetwave.v1.OpenWave
 	11,  // 60: fleetwave.v1.Command.reach_wave:type_name -> fleetwave.v1.ReachWave
 	12,  // 61: fleetwave.v1.Command.succeed:type_name -> fleetwave.v1.Succeed
 	16,  // 62: fleetwave.v1.Command.settle_ending:type_name -> fleetwave.v1.SettleEnding
 	14,  // 63: fleetwave.v1.Command.fail:type_name -> fleetwave.v1.Fail
-	95,  // 64: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
-	96,  // 65: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
-	97,  // 66: fleetwave.v1.Command.restart:type_name -> fleetwave.v1.RestartRequest
-	98,  // 67: fleetwave.v1.Command.begin_restart:type_name -> fleetwave.v1.BeginRestart
-	99,  // 68: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	96,  // 64: fleetwave.v1.Command.rollback:type_name -> fleetwave.v1.RollbackRequest
+	97,  // 65: fleetwave.v1.Command.steer:type_name -> fleetwave.v1.SteerRequest
+	98,  // 66: fleetwave.v1.Command.restart:type_name -> fleetwave.v1.RestartRequest
+	99,  // 67: fleetwave.v1.Command.begin_restart:type_name -> fleetwave.v1.BeginRestart
+	100, // 68: fleetwave.v1.Command.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
 	17,  // 69: fleetwave.v1.Command.group_canaries:type_name -> fleetwave.v1.GroupCanaries
 	18,  // 70: fleetwave.v1.Command.start_canary_round:type_name -> fleetwave.v1.StartCanaryRound
 	19,  // 71: fleetwave.v1.Command.end_canary_round:type_name -> fleetwave.v1.EndCanaryRound
-	100, // 72: fleetwave.v1.Command.change_turns:type_name -> fleetwave.v1.ChangeTurns
-	101, // 73: fleetwave.v1.Command.note_hosts:type_name -> fleetwave.v1.HostNotes
+	101, // 72: fleetwave.v1.Command.change_turns:type_name -> fleetwave.v1.ChangeTurns
+	102, // 73: fleetwave.v1.Command.note_hosts:type_name -> fleetwave.v1.HostNotes
 	15,  // 74: fleetwave.v1.Command.review_exclusions:type_name -> fleetwave.v1.ReviewExclusions
-	35,  // 75: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
-	60,  // 76: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
-	102, // 77: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
-	32,  // 78: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
-	80,  // 79: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
-	80,  // 80: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
-	44,  // 81: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
+	36,  // 75: fleetwave.v1.Command.narrow_recall:type_name -> fleetwave.v1.Recall
+	61,  // 76: fleetwave.v1.Command.leave:type_name -> fleetwave.v1.Node
+	103, // 77: fleetwave.v1.Command.approve:type_name -> fleetwave.v1.ApproveRequest
+	33,  // 78: fleetwave.v1.Command.enter_stage:type_name -> fleetwave.v1.EnterStage
+	81,  // 79: fleetwave.v1.Command.regroup_stages:type_name -> fleetwave.v1.Done
+	81,  // 80: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
+	45,  // 81: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
 	13,  // 82: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
-	60,  // 83: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	62,  // 84: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	61,  // 83: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	63,  // 84: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
 	4,   // 85: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	60,  // 86: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	103, // 87: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	58,  // 88: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	104, // 89: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	50,  // 90: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
-	58,  // 91: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	45,  // 92: fleetwave.v1.OpenWave.baseline:type_name -> fleetwave.v1.Baseline
-	51,  // 93: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	105, // 94: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	52,  // 95: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	53,  // 96: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	61,  // 86: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	104, // 87: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	59,  // 88: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	105, // 89: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	51,  // 90: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	59,  // 91: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	46,  // 92: fleetwave.v1.OpenWave.baseline:type_name -> fleetwave.v1.Baseline
+	52,  // 93: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	106, // 94: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	53,  // 95: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	54,  // 96: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
 	18,  // 97: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	54,  // 98: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	58,  // 99: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	58,  // 100: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	106, // 101: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	107, // 102: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	55,  // 98: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	59,  // 99: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	59,  // 100: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	107, // 101: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	108, // 102: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
 	0,   // 103: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	49,  // 104: fleetwave.v1.SettingsChange.edits:type_name -> fleetwave.v1.VariableEdit
-	58,  // 105: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	60,  // 106: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	50,  // 104: fleetwave.v1.SettingsChange.edits:type_name -> fleetwave.v1.VariableEdit
+	59,  // 105: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	61,  // 106: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
 	5,   // 107: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	62,  // 108: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	63,  // 108: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
 	24,  // 109: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	39,  // 110: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	108, // 111: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	108, // 112: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	72,  // 113: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	109, // 114: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	40,  // 110: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	109, // 111: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	109, // 112: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	73,  // 113: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	110, // 114: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
 	7,   // 115: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
-	40,  // 116: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	110, // 117: fleetwave.v1.Snapshot.fleet_freezes:type_name -> fleetwave.v1.FleetFreeze
-	111, // 118: fleetwave.v1.ServiceRecord.due_rollback:type_name -> fleetwave.v1.DueRollback
-	112, // 119: fleetwave.v1.ServiceRecord.lingering:type_name -> fleetwave.v1.Lingering
-	81,  // 120: fleetwave.v1.ServiceRecord.single_run:type_name -> fleetwave.v1.SingleRun
-	113, // 121: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
-	69,  // 122: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	61,  // 123: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	44,  // 124: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
-	45,  // 125: fleetwave.v1.ServiceRecord.baselines:type_name -> fleetwave.v1.Baseline
-	47,  // 126: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
-	114, // 127: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	115, // 128: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	116, // 129: fleetwave.v1.ServiceRecord.restart:type_name -> fleetwave.v1.Restart
-	75,  // 130: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	38,  // 131: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	117, // 132: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	41,  // 116: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	111, // 117: fleetwave.v1.Snapshot.fleet_freezes:type_name -> fleetwave.v1.FleetFreeze
+	112, // 118: fleetwave.v1.ServiceRecord.due_rollback:type_name -> fleetwave.v1.DueRollback
+	113, // 119: fleetwave.v1.ServiceRecord.lingering:type_name -> fleetwave.v1.Lingering
+	82,  // 120: fleetwave.v1.ServiceRecord.single_run:type_name -> fleetwave.v1.SingleRun
+	114, // 121: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
+	70,  // 122: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	62,  // 123: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	45,  // 124: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
+	46,  // 125: fleetwave.v1.ServiceRecord.baselines:type_name -> fleetwave.v1.Baseline
+	48,  // 126: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
+	115, // 127: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	116, // 128: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	117, // 129: fleetwave.v1.ServiceRecord.restart:type_name -> fleetwave.v1.Restart
+	76,  // 130: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	39,  // 131: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	118, // 132: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
 	9,   // 133: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	43,  // 134: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
+	44,  // 134: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
 	26,  // 135: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
 	27,  // 136: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
-	55,  // 137: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	36,  // 138: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	36,  // 139: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
+	56,  // 137: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	37,  // 138: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	37,  // 139: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
 	22,  // 140: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	35,  // 141: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	36,  // 141: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
 	21,  // 142: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	118, // 143: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	119, // 143: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
 	20,  // 144: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	119, // 145: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	34,  // 146: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	120, // 145: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	35,  // 146: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
 	30,  // 147: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
 	28,  // 148: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
 	28,  // 149: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
-	41,  // 150: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	106, // 151: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
-	37,  // 152: fleetwave.v1.ServiceRecord.pins:type_name -> fleetwave.v1.Pin
-	113, // 153: fleetwave.v1.ServiceRecord.deferred_releases:type_name -> fleetwave.v1.Release
-	120, // 154: fleetwave.v1.ServiceRecord.hotfixes:type_name -> fleetwave.v1.Hotfix
-	121, // 155: fleetwave.v1.ServiceRecord.delivery:type_name -> fleetwave.v1.DeliverySums
+	42,  // 150: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	107, // 151: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
+	38,  // 152: fleetwave.v1.ServiceRecord.pins:type_name -> fleetwave.v1.Pin
+	114, // 153: fleetwave.v1.ServiceRecord.deferred_releases:type_name -> fleetwave.v1.Release
+	121, // 154: fleetwave.v1.ServiceRecord.hotfixes:type_name -> fleetwave.v1.Hotfix
+	122, // 155: fleetwave.v1.ServiceRecord.delivery:type_name -> fleetwave.v1.DeliverySums
 	25,  // 156: fleetwave.v1.ServiceRecord.tryouts:type_name -> fleetwave.v1.TryoutRecord
-	122, // 157: fleetwave.v1.TryoutRecord.tryout:type_name -> fleetwave.v1.Tryout
-	85,  // 158: fleetwave.v1.TryoutRecord.order:type_name -> fleetwave.v1.TryRequest
+	123, // 157: fleetwave.v1.TryoutRecord.tryout:type_name -> fleetwave.v1.Tryout
+	86,  // 158: fleetwave.v1.TryoutRecord.order:type_name -> fleetwave.v1.TryRequest
 	24,  // 159: fleetwave.v1.TryoutRecord.track:type_name -> fleetwave.v1.ServiceRecord
-	69,  // 160: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
-	113, // 161: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	123, // 162: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	72,  // 163: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
-	124, // 164: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
-	56,  // 165: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	123, // 166: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	113, // 167: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	31,  // 168: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	113, // 169: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	113, // 170: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	58,  // 171: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	118, // 172: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	119, // 173: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	117, // 174: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
-	117, // 175: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
-	125, // 176: fleetwave.v1.Notice.pin:type_name -> fleetwave.v1.PinStatus
-	122, // 177: fleetwave.v1.Notice.tryout:type_name -> fleetwave.v1.Tryout
-	113, // 178: fleetwave.v1.Pin.release:type_name -> fleetwave.v1.Release
-	58,  // 179: fleetwave.v1.Pin.since:type_name -> fleetwave.v1.Stamp
-	48,  // 180: fleetwave.v1.Pin.claims:type_name -> fleetwave.v1.PinClaim
-	105, // 181: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	58,  // 182: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	126, // 183: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
-	60,  // 184: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
-	127, // 185: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
-	117, // 186: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	58,  // 187: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
-	46,  // 188: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
-	57,  // 189: fleetwave.v1.VariableEdit.set:type_name -> fleetwave.v1.VariableEdit.SetEntry
-	128, // 190: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	118, // 191: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	113, // 192: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	193, // [193:193] is the sub-list for method output_type
-	193, // [193:193] is the sub-list for method input_type
-	193, // [193:193] is the sub-list for extension type_name
-	193, // [193:193] is the sub-list for extension extendee
-	0,   // [0:193] is the sub-list for field type_name
+	70,  // 160: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
+	114, // 161: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	124, // 162: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	73,  // 163: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
+	125, // 164: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
+	57,  // 165: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	124, // 166: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	114, // 167: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	32,  // 168: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	114, // 169: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	31,  // 170: fleetwave.v1.StageRecord.host_loss:type_name -> fleetwave.v1.HostLoss
+	114, // 171: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	59,  // 172: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	119, // 173: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	120, // 174: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	118, // 175: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
+	118, // 176: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
+	126, // 177: fleetwave.v1.Notice.pin:type_name -> fleetwave.v1.PinStatus
+	123, // 178: fleetwave.v1.Notice.tryout:type_name -> fleetwave.v1.Tryout
+	114, // 179: fleetwave.v1.Pin.release:type_name -> fleetwave.v1.Release
+	59,  // 180: fleetwave.v1.Pin.since:type_name -> fleetwave.v1.Stamp
+	49,  // 181: fleetwave.v1.Pin.claims:type_name -> fleetwave.v1.PinClaim
+	106, // 182: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	59,  // 183: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	127, // 184: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
+	61,  // 185: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
+	128, // 186: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
+	118, // 187: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	59,  // 188: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
+	47,  // 189: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
+	58,  // 190: fleetwave.v1.VariableEdit.set:type_name -> fleetwave.v1.VariableEdit.SetEntry
+	129, // 191: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	119, // 192: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	114, // 193: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	194, // [194:194] is the sub-list for method output_type
+	194, // [194:194] is the sub-list for method input_type
+	194, // [194:194] is the sub-list for extension type_name
+	194, // [194:194] is the sub-list for extension extendee
+	0,   // [0:194] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -8016,14 +8144,14 @@ func file_log_proto_init() {
 		(*Command_KeepHome)(nil),
 	}
 	file_log_proto_msgTypes[1].OneofWrappers = []any{}
-	file_log_proto_msgTypes[45].OneofWrappers = []any{}
+	file_log_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_log_proto_rawDesc), len(file_log_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   57,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
