@@ -1410,12 +1410,14 @@ func (x *Proof) GetMac() []byte {
 // The first message to a controller is a greeting. The controller stays silent until it leads, and hangs up when it
 // stops leading.
 type ToLeader struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Greeting      *Greeting              `protobuf:"bytes,1,opt,name=greeting,proto3" json:"greeting,omitempty"`
-	Summary       *Summary               `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
-	Asks          *AskBatch              `protobuf:"bytes,3,opt,name=asks,proto3" json:"asks,omitempty"`
-	Proofs        []*ProofBatch          `protobuf:"bytes,4,rep,name=proofs,proto3" json:"proofs,omitempty"`
-	Inventory     *Inventory             `protobuf:"bytes,5,opt,name=inventory,proto3" json:"inventory,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Greeting  *Greeting              `protobuf:"bytes,1,opt,name=greeting,proto3" json:"greeting,omitempty"`
+	Summary   *Summary               `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
+	Asks      *AskBatch              `protobuf:"bytes,3,opt,name=asks,proto3" json:"asks,omitempty"`
+	Proofs    []*ProofBatch          `protobuf:"bytes,4,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	Inventory *Inventory             `protobuf:"bytes,5,opt,name=inventory,proto3" json:"inventory,omitempty"`
+	// A relay's goal of a service, if the leader has sent it an older one. It shows a leader that its log has lost decisions.
+	NewerGoal     *Signed `protobuf:"bytes,6,opt,name=newer_goal,json=newerGoal,proto3" json:"newer_goal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1481,6 +1483,13 @@ func (x *ToLeader) GetProofs() []*ProofBatch {
 func (x *ToLeader) GetInventory() *Inventory {
 	if x != nil {
 		return x.Inventory
+	}
+	return nil
+}
+
+func (x *ToLeader) GetNewerGoal() *Signed {
+	if x != nil {
+		return x.NewerGoal
 	}
 	return nil
 }
@@ -2723,13 +2732,15 @@ const file_link_proto_rawDesc = "" +
 	"\fstart_afresh\x18\x80\x05 \x01(\bB\x02\x18\x01R\vstartAfresh\"/\n" +
 	"\x05Proof\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x10\n" +
-	"\x03mac\x18\x02 \x01(\fR\x03mac\"\x84\x02\n" +
+	"\x03mac\x18\x02 \x01(\fR\x03mac\"\xb9\x02\n" +
 	"\bToLeader\x122\n" +
 	"\bgreeting\x18\x01 \x01(\v2\x16.fleetwave.v1.GreetingR\bgreeting\x12/\n" +
 	"\asummary\x18\x02 \x01(\v2\x15.fleetwave.v1.SummaryR\asummary\x12*\n" +
 	"\x04asks\x18\x03 \x01(\v2\x16.fleetwave.v1.AskBatchR\x04asks\x120\n" +
 	"\x06proofs\x18\x04 \x03(\v2\x18.fleetwave.v1.ProofBatchR\x06proofs\x125\n" +
-	"\tinventory\x18\x05 \x01(\v2\x17.fleetwave.v1.InventoryR\tinventory\"\xdd\x01\n" +
+	"\tinventory\x18\x05 \x01(\v2\x17.fleetwave.v1.InventoryR\tinventory\x123\n" +
+	"\n" +
+	"newer_goal\x18\x06 \x01(\v2\x14.fleetwave.v1.SignedR\tnewerGoal\"\xdd\x01\n" +
 	"\bGreeting\x12+\n" +
 	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\x125\n" +
 	"\vmember_list\x18\x02 \x01(\v2\x14.fleetwave.v1.SignedR\n" +
@@ -2935,37 +2946,38 @@ var file_link_proto_depIdxs = []int32{
 	25, // 28: fleetwave.v1.ToLeader.asks:type_name -> fleetwave.v1.AskBatch
 	27, // 29: fleetwave.v1.ToLeader.proofs:type_name -> fleetwave.v1.ProofBatch
 	30, // 30: fleetwave.v1.ToLeader.inventory:type_name -> fleetwave.v1.Inventory
-	36, // 31: fleetwave.v1.Greeting.member_list:type_name -> fleetwave.v1.Signed
-	36, // 32: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
-	39, // 33: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
-	36, // 34: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
-	36, // 35: fleetwave.v1.FromLeader.dismissals:type_name -> fleetwave.v1.Signed
-	26, // 36: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
-	14, // 37: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
-	40, // 38: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
-	28, // 39: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
-	31, // 40: fleetwave.v1.FromLeader.packed_racks:type_name -> fleetwave.v1.FromLeader.PackedRacksEntry
-	23, // 41: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
-	20, // 42: fleetwave.v1.Summary.traffic:type_name -> fleetwave.v1.TrafficSums
-	21, // 43: fleetwave.v1.TrafficSums.sums:type_name -> fleetwave.v1.TrafficSum
-	22, // 44: fleetwave.v1.TrafficSum.candidate:type_name -> fleetwave.v1.TrafficArm
-	22, // 45: fleetwave.v1.TrafficSum.control:type_name -> fleetwave.v1.TrafficArm
-	24, // 46: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
-	32, // 47: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
-	38, // 48: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
-	6,  // 49: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
-	8,  // 50: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
-	36, // 51: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
-	29, // 52: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
-	33, // 53: fleetwave.v1.Catalogue.hosts:type_name -> fleetwave.v1.Catalogue.HostsEntry
-	41, // 54: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
-	42, // 55: fleetwave.v1.Inventory.forgotten:type_name -> fleetwave.v1.Build
-	43, // 56: fleetwave.v1.Catalogue.HostsEntry.value:type_name -> fleetwave.v1.Selector
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	36, // 31: fleetwave.v1.ToLeader.newer_goal:type_name -> fleetwave.v1.Signed
+	36, // 32: fleetwave.v1.Greeting.member_list:type_name -> fleetwave.v1.Signed
+	36, // 33: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
+	39, // 34: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
+	36, // 35: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
+	36, // 36: fleetwave.v1.FromLeader.dismissals:type_name -> fleetwave.v1.Signed
+	26, // 37: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
+	14, // 38: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
+	40, // 39: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
+	28, // 40: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
+	31, // 41: fleetwave.v1.FromLeader.packed_racks:type_name -> fleetwave.v1.FromLeader.PackedRacksEntry
+	23, // 42: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
+	20, // 43: fleetwave.v1.Summary.traffic:type_name -> fleetwave.v1.TrafficSums
+	21, // 44: fleetwave.v1.TrafficSums.sums:type_name -> fleetwave.v1.TrafficSum
+	22, // 45: fleetwave.v1.TrafficSum.candidate:type_name -> fleetwave.v1.TrafficArm
+	22, // 46: fleetwave.v1.TrafficSum.control:type_name -> fleetwave.v1.TrafficArm
+	24, // 47: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
+	32, // 48: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
+	38, // 49: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
+	6,  // 50: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
+	8,  // 51: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
+	36, // 52: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
+	29, // 53: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
+	33, // 54: fleetwave.v1.Catalogue.hosts:type_name -> fleetwave.v1.Catalogue.HostsEntry
+	41, // 55: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
+	42, // 56: fleetwave.v1.Inventory.forgotten:type_name -> fleetwave.v1.Build
+	43, // 57: fleetwave.v1.Catalogue.HostsEntry.value:type_name -> fleetwave.v1.Selector
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }

@@ -40,3 +40,11 @@ To wait for every store was tried too. It loses no decision of which any node ha
 So a fix exists, and its price is a leader after a cold start without stores. It would need an upgrade step, and the other fault tests run against it.
 
 The wait has since been restored: see [waiting-for-a-store](../waiting-for-a-store.md).
+
+## Every store, and a signed goal
+
+The wait is now for every store: see [waiting-for-every-store](../waiting-for-every-store.md). That ends the case of a store that had missed the decision.
+
+**What is left, and why no fix exists.** Take two histories. In both the stores lose their power at noon, and the controllers a minute later. In the first the controllers confirm a rollback in that minute, and return with disks from noon. In the second nothing is ordered.
+Every controller and store then has the same bytes in both, and P1 demands a leader in the second. Only relays and hosts differ, and they may have rebooted too. A relay that has the goal now always makes the leader notice.
+`knownbugs/run M44` shows the first history.

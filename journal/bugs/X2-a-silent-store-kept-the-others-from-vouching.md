@@ -59,3 +59,8 @@ A has stayed up, B has rebooted, store 0 answers, and C and store 1 are silent.
 
 A, B and store 0 see the same in both. So either they wait in the first, or the decision is not confirmed in the second, which is F4. To ask only a majority of the stores, and to mark a majority, is the same trade.
 A note that B leaves with A as it shuts down would not help: a snapshot of a stopped machine is just the disk that the note describes.
+
+## The wait has become wider
+
+It now also holds when every controller is back after most have rebooted. One dead store that has not been retired then leaves the fleet without a leader after a power cut, until an `overrule`, and that is followed by `keep`.
+That is the price of [M44](M44-lost-disks-lost-decisions-in-silence.md), CR9, CR10, CR12 and CR14. Nothing changes while all stores answer, or when only processes restart.

@@ -48,6 +48,8 @@ var flaws = map[string][]string{
 	"IGNORES_THE_WALL_CLOCK":     endings,
 
 	"EVERY_PEER_IS_ENOUGH":     reboot,
+	"ONE_MARK_IS_ENOUGH":       reboot,
+	"BELIEVES_A_FOLLOWER":      reboot,
 	"AN_EMPTY_STORE_IS_ENOUGH": reboot,
 	"AWAITS_A_RETIRED_STORE":   reboot,
 

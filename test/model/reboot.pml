@@ -1,9 +1,9 @@
 /*
- * The wait for a store after most controllers have rebooted (decideBoot in internal/control/consensus).
+ * The wait for the stores after most controllers have rebooted (decideBoot in internal/control/consensus).
  *
  * Unlike in guard.pml, any number of controllers may come back with old disks. There is one decision, which a disk or a mark has or lacks.
- * The rule is that no leader lacks a durable decision, unless a controller has started on the word of a store that had missed it too, or
- * of stores none of which has a mark any more. That exception is the limit that the guarantees state.
+ * The rule is that no leader lacks a durable decision, unless a controller has started while no store in the member list had it, and no
+ * controller that was up. That exception is the limit that the guarantees state.
  *
  * A probe is one step, and reaches every node that is up. Partitions, terms, fences and the start of a bare majority are in guard.pml.
  * Defining one of the names in model_test.go's table of flaws breaks a rule.
@@ -31,23 +31,29 @@ bool proposed, durable, misled, over;
 #define AWAY (N - COUNT(up))
 #define ANSWERING (storesUp & listed)
 
-#ifdef AN_EMPTY_STORE_IS_ENOUGH
-#define HAS_A_MARK (ANSWERING != 0)
-#else
-#define HAS_A_MARK ((ANSWERING & marked) != 0)
-#endif
 #ifdef AWAITS_A_RETIRED_STORE
 #define AWAITED 3
 #else
 #define AWAITED listed
 #endif
-#define MAY_HIDE (UNSURE > 1 && UNSURE + AWAY >= MAJORITY && leader == NOBODY)
-#define MAY_BE_OLD(i) (MAY_HIDE && !(whole & BIT(i)) && AWAITED != 0 && !HAS_A_MARK)
+#if defined(ONE_MARK_IS_ENOUGH)
+#define STORES_HEARD ((ANSWERING & marked) != 0 || ANSWERING == AWAITED)
+#elif defined(AN_EMPTY_STORE_IS_ENOUGH)
+#define STORES_HEARD ((ANSWERING & ~marked) != 0 || ANSWERING == AWAITED)
+#else
+#define STORES_HEARD (ANSWERING == AWAITED)
+#endif
+#ifdef BELIEVES_A_FOLLOWER /* The disk of the last controller hangs, so it never finds out that its leader is gone. */
+#define MAY_HIDE (UNSURE > 1 && UNSURE + AWAY >= MAJORITY && !(running & BIT(N - 1)))
+#else
+#define MAY_HIDE (UNSURE > 1 && UNSURE + AWAY >= MAJORITY)
+#endif
+#define MAY_BE_OLD(i) (MAY_HIDE && !(whole & BIT(i)) && (!STORES_HEARD || AWAY > 0 && (AWAITED & ~marked) != 0))
 
-#ifdef EVERY_PEER_IS_ENOUGH
+#ifdef EVERY_PEER_IS_ENOUGH /* An absent learner that hides the wait has the same effect. */
 #define WAITS(i) (MAY_BE_OLD(i) && AWAY > 0)
 #else
-#define WAITS(i) (MAY_BE_OLD(i) && (AWAY > 0 || ANSWERING != AWAITED))
+#define WAITS(i) MAY_BE_OLD(i)
 #endif
 #define HEARS_ENOUGH(i) (COUNT(up) > MAJORITY || whole & BIT(i) && COUNT(up) >= MAJORITY)
 #define IS_KNOWN ((holders & up) != 0 || (witnesses & ANSWERING) != 0)
@@ -65,7 +71,7 @@ proctype controller(byte i) {
 	:: d_step { !over && !(up & BIT(i)) -> up = up | BIT(i) }
 	:: d_step {
 		!over && up & ~running & BIT(i) && HEARS_ENOUGH(i) && !WAITS(i) ->
-		misled = misled || durable && !IS_KNOWN && !(whole & BIT(i)) && ((ANSWERING & marked) != 0 || ANSWERING == listed);
+		misled = misled || durable && !IS_KNOWN && !(whole & BIT(i)) && (witnesses & listed) == 0;
 		running = running | BIT(i);
 		if
 		:: IS_KNOWN && !(holders & BIT(i)) -> behind = behind | BIT(i); whole = whole & ~BIT(i)

@@ -31,6 +31,9 @@ const (
 	// overrideOffset is the least distance from the start of its era at which an operator's term begins. The witnesses' term begins
 	// at the very start, so whichever controller is elected can tell from its term who vouched for the log.
 	overrideOffset = eraTerms / 8
+	// Controllers whose disks may all be old could elect a leader in a term that they have forgotten. So each skips a random
+	// number of terms, up to maxTermsSkipped.
+	maxTermsSkipped = 1000
 )
 
 func era(term uint64) uint64 { return term / eraTerms }
@@ -88,8 +91,8 @@ type bootDecision struct {
 	// whyWait is set if the controller may not start yet. inGrace is set too if it is only waiting out a grace period.
 	whyWait string
 	inGrace bool
-	// unchecked means that all the disks that were asked may be old, and that a store which could tell has not.
-	unchecked bool
+	// mayHaveForgotten means that a majority may have gone through terms of which no disk that was asked knows.
+	mayHaveForgotten bool
 	// peersSlowness is about how long the others took to write a fence, if that was unusually long.
 	peersSlowness time.Duration
 }
@@ -97,7 +100,7 @@ type bootDecision struct {
 // decideBoot finds an upper bound on what this controller may have promised before it booted. There are four ways.
 //
 // Every peer answers. Whoever received a promise has a term and a log at least as high as it, so the highest answer is
-// a bound, and no election is needed. If most have rebooted, all who received it may have old disks, so one store's mark is needed too.
+// a bound, and no election is needed.
 //
 // A majority answers, not counting this node. It overlaps every majority that included this node, so it has every
 // committed entry. Once it has been fenced by one term, no absent leader or candidate can complete a majority with a
@@ -108,6 +111,8 @@ type bootDecision struct {
 //
 // Every witness answers. The marks bound only the durable entries and say nothing about terms, so the term must jump to
 // a new era. That is not enough while an intent is open (see intent.go).
+//
+// Each way assumes that the other disks are not old too. whyDisksMayBeOld checks that for all of them.
 func decideBoot(e evidence) bootDecision {
 	newest, term := e.newest()
 	mark := e.highestMark()
@@ -148,9 +153,8 @@ func decideBoot(e evidence) bootDecision {
 	absent := e.absent(members)
 	alone := slices.Equal(voters, []string{e.self})
 	var writable, writablePeers int // voters that can write, and so be fenced: with and without this node
-	var empty int                   // voters with nothing on their disks
-	var unsure int                  // voters whose disks may be old
-	hasLeader, overruled, peersCaughtUp := false, false, true
+	// A follower may believe in a leader that is long gone, so hasLeader must never be what makes a start safe.
+	hasLeader, peersCaughtUp := false, true
 	for name, s := range e.controllers {
 		if !s.Stuck && slices.Contains(voters, name) {
 			writable++
@@ -158,57 +162,20 @@ func decideBoot(e evidence) bootDecision {
 				writablePeers++
 			}
 		}
-		if slices.Contains(voters, name) && !genesis.below(lastOf(s)) {
-			empty++
-		}
-		if slices.Contains(voters, name) && !s.Sound && !s.Whole {
-			unsure++
-		}
 		hasLeader = hasLeader || s.Led
-		overruled = overruled || s.JustOverruled && newest.LastTerm < s.Term
 		peersCaughtUp = peersCaughtUp && (s.Sound || name == e.self)
 	}
 	if lastOf(newest).below(v.catchUpTo) && !hasLeader {
 		return wait("a store has marked %v, which no controller that answers has: start the one that has it, "+
 			"or restore a backup", v.catchUpTo)
 	}
-	if newest.JustRestored { // The operator has given up whatever the others had.
-		empty, unsure = 0, 0
-	}
-	if empty > len(voters)/2 && len(e.stores) < len(stores) {
-		return wait("most controllers have lost their data, so only the stores can tell whether the rest have all of it, " +
-			"and not every store answers")
-	}
-	// An empty peer vouches for nothing. Together with the absent ones, several may have been the majority that had a decision.
-	away := e.absent(slices.Clone(voters))
-	mayHideADecision := func(disks int) bool { return disks > 1 && disks+len(away) > len(voters)/2 && !hasLeader }
-	if mayHideADecision(empty) && len(away) > 0 {
-		if why := e.whyWitnessesCannotVouch(stores); why != "" {
-			return wait("%d controllers have lost their data, so without %s only the stores can tell whether the rest have all of it, and %s",
-				empty, list(away), why)
-		}
-	}
-	// An old disk looks like any other after a power cut. That is too common to wait for every store, but one mark is a good check.
-	// One overrule does for all who wait so, since it has fenced them, and the next leader will know that entries may be lost.
-	mayBeOld := mayHideADecision(unsure) && !e.whole && !overruled && len(stores) > 0 && mark == nil && e.marked == nil
-	silent := slices.DeleteFunc(slices.Clone(stores), func(name string) bool { _, answers := e.stores[name]; return answers })
 	grace := time.Duration(0)
 	switch {
 	case alone && len(stores) == 0:
-		v.by, v.unchecked = byItself, true
+		v.by = byItself
 	case !alone && len(absent) == 0:
-		if mayBeOld && len(silent) > 0 {
-			return wait("%d controllers have rebooted, so only a store can tell whether their disks are old: start store %s",
-				unsure, strings.Join(silent, " or "))
-		}
 		v.by = byEveryPeer
-		unmarked, mayHaveMissedIt := mark == nil && e.marked == nil, mayHideADecision(unsure) && len(e.stores) < len(stores)
-		v.unchecked = !hasLeader && !e.whole && len(stores) > 0 && (unmarked || mayHaveMissedIt)
 	case writablePeers > len(voters)/2:
-		if mayBeOld && len(away) > 0 {
-			return wait("%d controllers have rebooted, so without %s only a store can tell whether their disks are old, and %s",
-				unsure, list(away), e.whyWitnessesCannotVouch(stores))
-		}
 		v.by, grace = byMostPeers, fenceGrace
 	case writable <= len(voters)/2:
 		return wait("no majority: %d of %d controllers answer and can write", writable, len(voters))
@@ -241,8 +208,11 @@ func decideBoot(e evidence) bootDecision {
 			grace = witnessGrace
 		}
 	}
-	// After a power cut several disks may be old at once. That is beyond the guarantee, but a store's mark may still
-	// prevent a loss, so give the stores time to answer.
+	if why := e.whyDisksMayBeOld(stores); why != "" {
+		return wait("%s", why)
+	}
+	v.mayHaveForgotten = e.rebootedMajority() > 0
+	// A store's mark may show a loss that the rules above rule out only on trust, so give the stores time to answer.
 	if !peersCaughtUp && len(e.stores) < len(stores) {
 		grace = witnessGrace
 	}
@@ -251,6 +221,70 @@ func decideBoot(e evidence) bootDecision {
 		return wait("giving the other controllers and the stores a moment to answer")
 	}
 	return v
+}
+
+// rebootedMajority returns how many voters cannot vouch for their own disks, if there are several, and if they and the absent ones are
+// a majority. That majority may have made a decision which no disk that answers has. Otherwise it returns zero.
+func (e evidence) rebootedMajority() (rebooted int) {
+	newest, _ := e.newest()
+	if newest.JustRestored { // The operator has given up whatever the others had.
+		return 0
+	}
+	for _, name := range newest.Voters {
+		if s := e.controllers[name]; s != nil && !s.Sound && !s.Whole {
+			rebooted++
+		}
+	}
+	if rebooted < 2 || rebooted+len(e.absent(slices.Clone(newest.Voters))) <= len(newest.Voters)/2 {
+		return 0
+	}
+	return rebooted
+}
+
+// whyDisksMayBeOld explains why a witness of the last decision may not have been heard. It returns "" if this controller need not wait.
+//
+// After a power cut an old disk looks like any other. One store's mark is enough to make a decision durable, so every store must answer.
+// If one has lost its mark, an absent voter may be the only witness left. A fleet without stores waits for that voter only if it sees that
+// disks are empty.
+func (e evidence) whyDisksMayBeOld(stores []string) string {
+	rebooted := e.rebootedMajority()
+	if rebooted == 0 || e.whole || e.justOverruled() {
+		return ""
+	}
+	newest, _ := e.newest()
+	away := e.absent(slices.Clone(newest.Voters))
+	silent := slices.DeleteFunc(slices.Clone(stores), func(name string) bool { _, answers := e.stores[name]; return answers })
+	if len(silent) > 0 {
+		return fmt.Sprintf("%d controllers have rebooted, so only the stores can tell whether their disks are old: start store %s",
+			rebooted, list(silent))
+	}
+	if why := e.whyWitnessesCannotVouch(stores); why != "" && len(away) > 0 && (len(stores) > 0 || e.emptyVoters()+len(away) > len(newest.Voters)/2) {
+		return fmt.Sprintf("%d controllers have rebooted, so without %s only the stores can tell whether their disks are old, and %s",
+			rebooted, list(away), why)
+	}
+	return ""
+}
+
+func (e evidence) emptyVoters() (empty int) {
+	newest, _ := e.newest()
+	for _, name := range newest.Voters {
+		if s := e.controllers[name]; s != nil && !genesis.below(lastOf(s)) {
+			empty++
+		}
+	}
+	return empty
+}
+
+// justOverruled reports whether an operator has ended some controller's wait since the last election. That does for all who wait for the
+// stores, since it has fenced them, and the next leader will know that entries may be lost.
+func (e evidence) justOverruled() bool {
+	newest, _ := e.newest()
+	for _, s := range e.controllers {
+		if s.JustOverruled && newest.LastTerm < s.Term {
+			return true
+		}
+	}
+	return false
 }
 
 // whyWitnessesCannotVouch explains why the stores' marks may not cover every durable entry. It returns "" if they do.

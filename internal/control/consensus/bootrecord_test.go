@@ -91,7 +91,7 @@ func TestARecordDoesNotVouchForAnOldDisk(t *testing.T) {
 		if w.start(a, b); w.fateOf("W") != stalled { // For all they know, the disk of a is old too.
 			t.Fatalf("without a store:%s", w.statuses())
 		}
-		w.start(w.stores[0])
+		w.start(w.stores...)
 		if f := w.fateOf("W"); f != kept {
 			t.Errorf("the word was %s", f)
 		}

@@ -31,8 +31,9 @@
 //   - From when an intent is durable until it is closed, no committed entry is lost or replaced (Term.OpenIntent).
 //   - No durable entry is lost, provided that at most one controller at a time lacks data that it once had and, if
 //     witnesses are needed, the store with the latest mark reports it truthfully.
+//   - However many controllers lack data, no entry is lost that some store's mark still covers.
 //
-// test/model/guard.pml checks these rules.
+// test/model/guard.pml and reboot.pml check these rules.
 //
 // node.go is a controller's life cycle, and term.go a leader's interface. boot.go decides whether a controller may
 // start, and guard.go gathers the evidence. durability.go has the witnesses mark the log.

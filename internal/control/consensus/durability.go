@@ -240,7 +240,6 @@ func (t *Term) compareMark(ctx context.Context, store string) bool {
 	}
 	log := localLog{snapshot: t.r.disk.snapshot(), last: t.r.disk.last().index, termAt: t.r.disk.termAt}
 	if mark.index <= log.last && !log.differs(mark) {
-		t.r.noteAgreement(store)
 		return true
 	}
 	if t.Confirm(ctx) == nil {
@@ -249,15 +248,6 @@ func (t *Term) compareMark(ctx context.Context, store string) bool {
 		_ = t.Outrank(ctx, said.Fence) // It fails only if the term is over.
 	}
 	return false
-}
-
-// noteAgreement says that the log has all that a store had marked. Any one store may have missed a decision, so it takes all to vouch.
-func (r *replica) noteAgreement(store string) {
-	r.agreeing.Store(store, nil)
-	unheard := func(name string) bool { _, agrees := r.agreeing.Load(name); return !agrees }
-	if !slices.ContainsFunc(names(r.id.MemberList(), api.Role_ROLE_STORE), unheard) {
-		r.unvouched.Store(false)
-	}
 }
 
 func (t *Term) keepMarked(ctx context.Context, node *api.Node, memberList *api.MemberList) {

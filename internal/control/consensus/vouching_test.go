@@ -64,7 +64,7 @@ func TestEmptyAndAbsentControllersThatAreAMajorityAreWaitedFor(t *testing.T) {
 		w.powerCut(slices.Concat([]*box{a, b, c}, w.stores)...)
 		w.restartOn(b, image{})
 		w.restartOn(c, image{})
-		for _, returning := range [][]*box{{d, e}, {w.stores[0]}} {
+		for _, returning := range [][]*box{{d, e}, {w.stores[0]}, {w.stores[1]}} {
 			w.start(returning...)
 			if f := w.fateOf("W"); f != stalled {
 				t.Fatalf("the word was %s:%s", f, w.statuses())

@@ -104,11 +104,22 @@ func (t *term) outrank(ctx context.Context, o *offer) error {
 	return t.raft.Outrank(ctx, o.list.Version/leaderdriver.SerialsPerTerm)
 }
 
-// watchForAnOldDisk is for a log that some store could not check. If a relay has a newer goal, and not from a later leader, the next term begins as
-// after a restore.
-func (t *term) watchForAnOldDisk() {
-	if t.raft.Unvouched() && t.await(t.ctx, t.leader.SomeRelayHasANewerGoal) == nil && t.raft.Confirm(t.ctx) == nil && t.raft.Unvouched() {
-		_ = t.raft.Outrank(t.ctx, t.raft.Number) // It fails only if the term is over.
+// weighGoal takes a goal that a relay has shown. If the fleet has signed it, this log has never made it, and no later leader has either,
+// then the log has lost decisions. The next term then begins as after a restore.
+func (c *controller) weighGoal(from *api.Node, signed *api.Signed) {
+	t, _ := c.currentTerm()
+	goal, lost := new(api.Goal), false
+	if t == nil || c.Identity.Open(signed, goal) != nil {
+		return
+	}
+	err := t.await(t.ctx, func() bool {
+		svc, err := t.state.Service(goal.Service)
+		lost = err == nil && svc.Loss == nil && goal.Epoch > svc.Goal.GetEpoch()
+		return true
+	})
+	if err == nil && lost && t.raft.Confirm(t.ctx) == nil {
+		c.Log.Error("a relay has a goal that the log lacks, so the controllers' disks are old, and decisions are lost", "relay", from.Name, "service", goal.Service)
+		_ = t.raft.Outrank(t.ctx, goal.Epoch/leaderdriver.SerialsPerTerm) // It fails only if the term is over.
 	}
 }
 

@@ -10,18 +10,6 @@ import (
 
 // This file says which goals the relays have. After a restore, those may be newer than any that the log has made.
 
-// SomeRelayHasANewerGoal reports whether a relay says that it has a goal which this log has never made.
-func (r *Relays) SomeRelayHasANewerGoal() bool {
-	for _, report := range r.relays {
-		for service, epoch := range report.goalEpochs {
-			if service != aboutHosts && epoch > r.known.LastEpoch(service) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // WithNewerGoal returns the name of a relay that has a goal of a service with a higher epoch than this one, or is empty.
 func (r *Relays) WithNewerGoal(service string, epoch uint64) (relay string) {
 	for _, report := range r.relays {

@@ -65,16 +65,6 @@ func TestAServiceMayHaveBeenForgottenIfARelayHasItsGoalOrAStoreIsSilent(t *testi
 	}
 }
 
-func TestALeaderNoticesARelayWithANewerGoal(t *testing.T) {
-	r := newRig(t, 1, nil)
-	for ahead := range uint64(2) {
-		r.lie = func(a *api.Aggregate) { a.GoalEpoch = r.Svc().Goal.Epoch + ahead }
-		if r.step(); r.leader.SomeRelayHasANewerGoal() != (ahead > 0) {
-			t.Errorf("it misjudges a goal that is %d ahead", ahead)
-		}
-	}
-}
-
 func TestRetiringASilentRelayDoesNotEndTheWaitForKeep(t *testing.T) {
 	r := overruled(t, 0, "relay", "burnt")
 	r.Must(&api.Command{Kind: &api.Command_ChangeNode{ChangeNode: &api.ChangeNodeRequest{Name: "burnt", Action: api.ChangeNodeRequest_ACTION_RETIRE}}})
