@@ -64,7 +64,8 @@ def lose_a_rollback(f: Fleet, also_off: list[str]) -> Json | None:
     f.apply(), succeed(f, 'v1')
     bad = f.ship('v2')
     need(f.ending(bad).get('outcome') == 'OUTCOME_SUCCEEDED', 'v2 did not succeed')
-    f.power_off('s1', *f.controllers)
+    f.power_off('s1')
+    f.kill(*f.controllers)  # After a reboot they would wait for s1.
     for c in f.controllers:
         f.snapshot(c)
     f.start(*f.controllers)
