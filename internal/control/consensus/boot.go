@@ -64,6 +64,7 @@ type evidence struct {
 	controllers map[string]*api.Standing     // by name: the controllers that answered, and this one
 	stores      map[string]witness.Testimony // by name: the stores that answered
 	marked      *api.Mark                    // the highest mark that any store has reported, even one that is now silent
+	hasHeard    func(store string) bool      // whether a store has answered at some time, and so counts towards marked
 	fleetAge    time.Duration                // since the fleet's keys were created
 	whole       bool                         // its own disk agrees with its bootRecord
 	waited      time.Duration                // for how long a grace period has been the only reason to wait
@@ -243,7 +244,7 @@ func (e evidence) rebootedMajority() (rebooted int) {
 
 // whyDisksMayBeOld explains why a witness of the last decision may not have been heard. It returns "" if this controller need not wait.
 //
-// After a power cut an old disk looks like any other. One store's mark is enough to make a decision durable, so every store must answer.
+// After a power cut an old disk looks like any other. One store's mark is enough to make a decision durable, so every store must have answered.
 // If one has lost its mark, an absent voter may be the only witness left. A fleet without stores waits for that voter only if it sees that
 // disks are empty.
 func (e evidence) whyDisksMayBeOld(stores []string) string {
@@ -253,7 +254,7 @@ func (e evidence) whyDisksMayBeOld(stores []string) string {
 	}
 	newest, _ := e.newest()
 	away := e.absent(slices.Clone(newest.Voters))
-	silent := slices.DeleteFunc(slices.Clone(stores), func(name string) bool { _, answers := e.stores[name]; return answers })
+	silent := slices.DeleteFunc(slices.Clone(stores), e.hasHeard)
 	if len(silent) > 0 {
 		return fmt.Sprintf("%d controllers have rebooted, so only the stores can tell whether their disks are old: start store %s",
 			rebooted, list(silent))
