@@ -55,13 +55,16 @@ func (br Editor) SetGroups(groups []*api.CanaryGroup, why string) {
 	br.CanaryGroups = groups
 }
 
-// tidyCanaries takes a build off the canaries in the same command that bars it, and gives a borrowed host back.
+// tidyCanaries takes a build off the canaries in the same command that bars it or starts a hotfix, and gives a borrowed host back.
 func (br Editor) tidyCanaries() {
 	br.endSpoiling(br.hosts.Stable().GetBuild()) // A build may have succeeded without the canaries.
 	for _, round := range slices.Clone(br.CanaryRounds) {
 		for _, side := range round.Sides {
 			if bar := br.Barred(side.Run.Build); bar != nil {
 				br.cancelRound(round, "its build was barred: "+bar.Reason)
+				break
+			} else if err := br.checkRunKeepsHotfixes(side.Run); err != nil {
+				br.cancelRound(round, err.Error())
 				break
 			}
 		}
@@ -112,7 +115,7 @@ func (br Editor) startCanaryRound(start *api.StartCanaryRound) error {
 		if c := br.CommitByID(side.Commit); start.Trial == "" {
 			next.Run.Probe = c.GetProbe().GetBuild() == side.Build && buildOf(c) != side.Build
 		}
-		if err := br.checkRunInOrder(next.Run); err != nil {
+		if err := cmp.Or(br.checkRunInOrder(next.Run), br.checkRunKeepsHotfixes(next.Run)); err != nil {
 			return err
 		}
 		next.Run.LongBakeMs = br.LongBakeFor(next.Run)

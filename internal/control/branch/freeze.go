@@ -109,19 +109,29 @@ func (br *Branch) newestStopped() (release *api.Release) {
 	}
 	seqOf := func(release *api.Release) uint64 { return br.CommitByID(release.GetCommit()).GetSeq() }
 	for _, r := range slices.Backward(br.Rollouts) {
-		if br.wasStopped(r) && seqOf(r.Release) > seqOf(release) && len(br.unshippedIn(r.Release)) > 0 {
-			release = r.Release
+		if stopped := br.asMerged(r.Release); br.wasStopped(r) && seqOf(stopped) > seqOf(release) && len(br.unshippedIn(stopped)) > 0 {
+			release = stopped
 		}
 	}
 	return release
 }
 
-// unshippedIn returns the queued commits up to a release's own, and those that it had and that have been overtaken.
+// asMerged returns the release of a hotfix as if it had been built from the last of its carriers, which have its fault. It returns any
+// other release as it is.
+func (br *Branch) asMerged(r *api.Release) *api.Release {
+	if carriers := br.HotfixIn(r).GetCarriers(); len(carriers) > 0 {
+		return &api.Release{Build: r.Build, HotfixCommit: r.HotfixCommit, Commit: carriers[len(carriers)-1]}
+	}
+	return r
+}
+
+// unshippedIn returns the queued commits up to a release's own, and those that it had and that have been overtaken. For a hotfix, it
+// returns only the carriers among those.
 func (br *Branch) unshippedIn(release *api.Release) (commits []*api.Commit) {
-	through := br.CommitByID(release.Commit).GetSeq()
+	through, hotfix := br.CommitByID(release.Commit).GetSeq(), br.HotfixIn(release)
 	for _, c := range br.Commits {
 		waits := c.Seq > br.ShippedSeq || br.overtaken(c) && !slices.Contains(release.Without, c.Id)
-		if c.Seq <= through && !c.Ignored && waits {
+		if c.Seq <= through && !c.Ignored && waits && (hotfix == nil || slices.Contains(hotfix.Carriers, c.Id)) {
 			commits = append(commits, c)
 		}
 	}
@@ -214,7 +224,18 @@ func (br *Branch) Hotfix() *api.Release {
 
 // PassesFreeze reports whether a release was shipped despite every reason for the present freeze, and so may go on through the stages.
 func (br *Branch) PassesFreeze(r *api.Release) bool {
-	return r != nil && r.Sequence == br.DespiteFreezeSequence && r.Sequence != 0
+	return r != nil && br.DespiteFreezeSequence != 0 && (r.Sequence == br.DespiteFreezeSequence || slices.Contains(br.EarlierDespiteFreeze, r.Sequence))
+}
+
+// LetPassFreeze gives a release that right. No other release loses it, until the next freeze takes it from all.
+func (br Editor) LetPassFreeze(r *api.Release) {
+	const mostRemembered = 64
+	if br.DespiteFreezeSequence == 0 {
+		br.EarlierDespiteFreeze = nil
+	} else {
+		br.EarlierDespiteFreeze = lists.Newest(append(slices.Clone(br.EarlierDespiteFreeze), br.DespiteFreezeSequence), mostRemembered)
+	}
+	br.DespiteFreezeSequence = r.Sequence
 }
 
 // FreezeID names the service's freeze, or is empty. Every further freeze changes it, even one in the same words.

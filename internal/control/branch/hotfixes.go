@@ -12,8 +12,9 @@ import (
 )
 
 // A hotfix is a ref that builders build on top of what hosts run. It is pending until its rollout starts, and active for as long as hosts
-// have its build, unless an order ends it. No commit departs while one is pending, and none without its change while one is active. Builders
-// find the commits that bring that change to the branch, which are its carriers. Package track has the orders and the rollout.
+// have its release, unless an order ends it. It is open while it is active, and also once hosts have lost it through no fault of its own.
+// No commit departs while one is pending, and none reaches a host without the change of an open one. Builders find the commits that bring
+// that change to the branch, which are its carriers. Package track has the orders and the rollout.
 
 // maxCarriers bounds what a builder may report.
 const maxCarriers = 100
@@ -26,10 +27,24 @@ func (br *Branch) PendingHotfix() *api.Hotfix {
 	return nil
 }
 
-// HotfixIn returns the hotfix whose build a release has, or nil. It is nil too if some commit of the branch has given the same bytes.
+// HotfixIn returns the hotfix that a release was made of, or nil.
 func (br *Branch) HotfixIn(r *api.Release) *api.Hotfix {
 	for _, h := range slices.Backward(br.Hotfixes) {
-		if h.Rollout != "" && h.Build != "" && h.Build == r.GetBuild() && r.GetCommit() == "" {
+		if hasStarted(h) && h.Commit == r.GetHotfixCommit() && h.Build == r.GetBuild() {
+			return h
+		}
+	}
+	return nil
+}
+
+// hasStarted is false of an order that only repeats an earlier hotfix.
+func hasStarted(h *api.Hotfix) bool { return h.Rollout != "" && h.Build != "" }
+
+// HotfixBuiltInto returns the hotfix that a new release is of, because it has that one's build, or nil. If a commit has given the same
+// bytes, the release is that commit's, unless it would then end the wait for an open hotfix.
+func (br *Branch) HotfixBuiltInto(r *api.Release) *api.Hotfix {
+	for _, h := range slices.Backward(br.Hotfixes) {
+		if hasStarted(h) && h.Build == r.Build && (r.Commit == "" || slices.Contains(br.OpenHotfixes(), h) && !br.HasHotfix(r, h)) {
 			return h
 		}
 	}
@@ -81,23 +96,33 @@ func (br *Branch) carries(c *api.Commit, h *api.Hotfix) bool {
 
 // losesHotfix reports whether to ship a commit's tree would undo a hotfix, or get in the way of one.
 func (br *Branch) losesHotfix(c *api.Commit) bool {
-	h := br.ActiveHotfix()
-	return br.PendingHotfix() != nil || h != nil && !br.carries(c, h)
+	return br.PendingHotfix() != nil || br.hotfixLackedBy(c) != nil
 }
 
-// CheckKeepsHotfix refuses an operator's build that could take a hotfix from any host, even for a while. The commit may be nil.
-func (br *Branch) CheckKeepsHotfix(build string, commit *api.Commit) error {
+// hotfixLackedBy returns an open hotfix whose change a commit's tree lacks, or nil. The commit may be nil.
+func (br *Branch) hotfixLackedBy(c *api.Commit) *api.Hotfix {
+	open := br.OpenHotfixes()
+	return lists.At(open, slices.IndexFunc(open, func(h *api.Hotfix) bool { return !br.carries(c, h) }))
+}
+
+// CheckKeepsHotfix refuses a release that could take a hotfix from any host, even for a while.
+func (br *Branch) CheckKeepsHotfix(r *api.Release) error {
 	const remedy = "if that is meant, add --replace-hotfix"
-	pending, h, running := br.PendingHotfix(), br.ActiveHotfix(), br.hosts.Running()
-	switch {
-	case pending != nil:
+	if pending := br.PendingHotfix(); pending != nil {
 		return rejection.Conflictf("the hotfix %s of %s has yet to ship, and this would call it off: "+remedy, pending.Ref, br.Name())
-	case h == nil:
-	case running.GetId() == h.Rollout && len(running.Waves) > 0, running.GetId() == h.Rollout && build != h.Build:
-		return rejection.Conflictf("rollout %[1]s is giving hosts the hotfix %[2]s, and this would take it away again: wait with `fleetwave watch %[1]s` or, "+remedy,
-			running.Id, h.Ref)
-	case build != h.Build && !br.carries(commit, h):
-		return rejection.Conflictf("hosts run the hotfix %s of %s, and this build is not known to have its change: "+remedy, h.Ref, br.Name())
+	}
+	running := br.hosts.Running()
+	for _, h := range br.OpenHotfixes() {
+		switch {
+		case running.GetId() == h.Rollout && (len(running.Waves) > 0 || r.Build != h.Build):
+			return rejection.Conflictf("rollout %[1]s is giving hosts the hotfix %[2]s, and this would take it away again: wait with `fleetwave watch %[1]s` or, "+remedy,
+				running.Id, h.Ref)
+		case br.HasHotfix(r, h):
+		case h.Displaced != "":
+			return rejection.Conflictf("the hotfix %s of %s is still wanted, and this build is not known to have its change: "+remedy, h.Ref, br.Name())
+		default:
+			return rejection.Conflictf("hosts run the hotfix %s of %s, and this build is not known to have its change: "+remedy, h.Ref, br.Name())
+		}
 	}
 	return nil
 }
@@ -106,7 +131,7 @@ func (br *Branch) CheckKeepsHotfix(build string, commit *api.Commit) error {
 func (br *Branch) WaitForHotfix() string {
 	if h := br.PendingHotfix(); h != nil {
 		return fmt.Sprintf("the hotfix %s to be built and shipped", h.Ref)
-	} else if h = br.ActiveHotfix(); h != nil && !br.isMerged(h) {
+	} else if h = br.firstUnmerged(br.OpenHotfixes()); h != nil {
 		return fmt.Sprintf("the hotfix %s to be merged, or for `fleetwave hotfix %s --end`", h.Ref, br.Name())
 	}
 	return ""
@@ -117,8 +142,8 @@ func (br *Branch) HotfixForBuilders() *api.Hotfix {
 	if h := br.PendingHotfix(); h != nil && h.Build == "" {
 		return fleet.ShallowCopy(h)
 	}
-	h := br.ActiveHotfix()
-	if h == nil || br.isMerged(h) {
+	h := br.firstUnmerged(append(br.OpenHotfixes(), br.stoppedHotfixes()...))
+	if h == nil {
 		return nil
 	}
 	h = fleet.ShallowCopy(h)
@@ -130,16 +155,21 @@ func (br *Branch) HotfixForBuilders() *api.Hotfix {
 	return h
 }
 
-// DescribeHotfixes says how the active hotfix stands, and the newest one if that is pending or has just failed.
+// DescribeHotfixes says how the open hotfixes stand, and the newest one if that is pending or has just failed.
 func (br *Branch) DescribeHotfixes() (all []*api.HotfixStatus) {
 	add := func(h *api.Hotfix, holds bool, state string) {
 		all = append(all, &api.HotfixStatus{Id: h.Id, Ref: h.Ref, Holds: holds, Description: fmt.Sprintf("%s%s, by %s%s: %s%s",
 			h.Ref, fleet.Suffix(" at commit ", fleet.Short(h.Commit)), h.By, fleet.Suffix(", because ", h.Reason), state, fleet.Suffix("; it lacks ", h.Lacks))})
 	}
-	if h := br.ActiveHotfix(); h != nil && br.isMerged(h) {
-		add(h, true, "the branch has its change, and the next build with commit "+fleet.Short(h.Carriers[len(h.Carriers)-1])+" replaces it")
-	} else if h != nil {
-		add(h, true, "no commit ships until the branch has its change")
+	for _, h := range br.OpenHotfixes() {
+		state := "no commit ships until the branch has its change"
+		if br.isMerged(h) {
+			state = "the branch has its change, and the next build with commit " + fleet.Short(h.Carriers[len(h.Carriers)-1]) + " replaces it"
+		}
+		if h != br.ActiveHotfix() {
+			state = "hosts have lost it, since " + h.Displaced + "; " + state
+		}
+		add(h, true, state)
 	}
 	newest, latest := lists.At(br.Hotfixes, len(br.Hotfixes)-1), br.hosts.Latest()
 	switch {
@@ -244,7 +274,7 @@ func (br *Branch) bringsOtherCommits(h *api.Hotfix, report *api.HotfixReport) bo
 
 // whatHotfixLacks names what hosts would lose by a ref, or is empty.
 func (br *Branch) whatHotfixLacks(h *api.Hotfix, report *api.HotfixReport) string {
-	earlier := br.HotfixIn(&api.Release{Build: h.OnBuild})
+	earlier := br.HotfixIn(&api.Release{Build: h.OnBuild, HotfixCommit: h.OnTopOf})
 	switch {
 	case report.OnTop:
 		return ""
@@ -264,5 +294,5 @@ func (br Editor) EndHotfix(h *api.Hotfix, by, order string) {
 	} else if br.StartFloor(); br.FrozenBecause == "" {
 		br.settleFloor()
 	}
-	h.EndedBy = order
+	h.EndedBy, h.Displaced = order, ""
 }

@@ -7,20 +7,45 @@ import (
 	"github.com/fleetwave/fleetwave/internal/control/judge"
 	"github.com/fleetwave/fleetwave/internal/control/rejection"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/lists"
 )
 
 // This file decides whether a build may leave for the hosts, and which commits it then carries.
 
-// ReleaseOf returns a release of a build, without settings, and the newest commit that this would ship. The commit that is given, and the one
-// that is returned, may be nil. It refuses a build that is barred or has failed on the canaries.
-func (br *Branch) ReleaseOf(build *api.Build, commit *api.Commit) (*api.Release, *api.Commit, error) {
-	const remedy = "ship a different one or, if the build was not at fault, have an admin run `fleetwave unbar %[2]s %[1]s --reason ...`"
-	if bar := br.Barred(build.Id); bar != nil {
-		return nil, nil, rejection.Conflictf("build %[1]s is barred (%[3]s): "+remedy, fleet.Short(build.Id), br.Name(), bar.Reason)
+const shipAnother = "ship a different one or, if the build was not at fault, have an admin run `fleetwave unbar %[2]s %[1]s --reason ...`"
+
+// CheckNotBarred refuses a barred build.
+func (br *Branch) CheckNotBarred(build string) error {
+	if bar := br.Barred(build); bar != nil {
+		return rejection.Conflictf("build %[1]s is barred (%[3]s): "+shipAnother, fleet.Short(build), br.Name(), bar.Reason)
 	}
+	return nil
+}
+
+// CheckHolds refuses a release that has a commit which an operator holds.
+func (br *Branch) CheckHolds(release *api.Release) error {
+	if release.Commit == "" {
+		return br.checkHolds(release.Build, nil)
+	}
+	return br.checkHolds(release.Build, &api.Commit{Id: release.Commit, Without: release.Without})
+}
+
+// LiveCommitLackedBy returns a commit that the stable release has and another lacks, although nobody has taken it off the branch, or nil.
+func (br *Branch) LiveCommitLackedBy(release *api.Release) *api.Commit {
+	stable, next := br.ContentsOf(br.hosts.Stable()), br.ContentsOf(release)
+	return lists.At(br.Commits, slices.IndexFunc(br.Commits, func(c *api.Commit) bool {
+		stands := !c.Ignored && !c.Dropped && c.RevertedBy == ""
+		lacked := c.Seq > next.tip.GetSeq() || slices.Contains(release.Without, c.Id)
+		return stands && lacked && stable.Has(c)
+	}))
+}
+
+// ReleaseOf returns a release of a build, without settings, and the newest commit that this would ship. The commit that is given, and the one
+// that is returned, may be nil. It refuses a build that has failed on the canaries.
+func (br *Branch) ReleaseOf(build *api.Build, commit *api.Commit) (*api.Release, *api.Commit, error) {
 	e := br.line.Entry(commit)
-	if e == nil && br.heldBack(build.Id) || e != nil && e.Status == judge.Failed {
-		return nil, nil, rejection.Conflictf("build %[1]s has failed on the canaries, and has not been cleared: "+remedy, fleet.Short(build.Id), br.Name())
+	if failed := e == nil && br.heldBack(build.Id) || e != nil && e.Status == judge.Failed; failed && br.Barred(build.Id) == nil {
+		return nil, nil, rejection.Conflictf("build %[1]s has failed on the canaries, and has not been cleared: "+shipAnother, fleet.Short(build.Id), br.Name())
 	}
 	release := &api.Release{Build: build.Id, SizeBytes: build.SizeBytes, Commit: commit.GetId(), Without: commit.GetWithout()}
 	if e != nil {
@@ -33,15 +58,6 @@ func (br *Branch) ReleaseOf(build *api.Build, commit *api.Commit) (*api.Release,
 		}
 	}
 	return release, commit, nil
-}
-
-// BuildToShip returns the build that an operator's order names, and its commit if the order names that. It refuses one that has a held commit.
-func (br *Branch) BuildToShip(req *api.StartRolloutRequest) (*api.Build, *api.Commit, error) {
-	build, commit, err := br.resolve(req)
-	if err == nil {
-		err = br.checkHolds(build.Id, commit)
-	}
-	return build, commit, err
 }
 
 func (br Editor) prefetchNext(pick *api.Pick) error {
@@ -118,8 +134,8 @@ func (br Editor) UnshipCommits(takenBack func(*api.Release) bool) {
 	}
 }
 
-// resolve finds the build that an order names, directly or by its commit.
-func (br *Branch) resolve(req *api.StartRolloutRequest) (*api.Build, *api.Commit, error) {
+// BuildToShip returns the build that an operator's order names, and its commit if the order names that.
+func (br *Branch) BuildToShip(req *api.StartRolloutRequest) (*api.Build, *api.Commit, error) {
 	if (req.Build == "") == (req.Commit == "") {
 		return nil, nil, rejection.Invalidf("name either a build or a commit")
 	}

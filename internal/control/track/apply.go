@@ -30,9 +30,6 @@ func (tr Editor) Apply(cmd *api.Command) (*api.Rollout, error) {
 		}
 		return tr.rotate(kind.Rotate)
 	case *api.Command_StartRollout:
-		if err := tr.checkNotOnlyTried(kind.StartRollout); err != nil {
-			return nil, err
-		}
 		return tr.shipOnOrder(cmd, kind.StartRollout)
 	case *api.Command_Restart:
 		return nil, tr.orderRestart(cmd, kind.Restart)
@@ -72,6 +69,8 @@ func (tr Editor) Apply(cmd *api.Command) (*api.Rollout, error) {
 		return nil, tr.orderHotfix(cmd, kind.Hotfix)
 	case *api.Command_StartHotfix:
 		return tr.startHotfix(cmd, kind.StartHotfix)
+	case *api.Command_ReportHotfix:
+		return nil, tr.reportHotfix(cmd)
 	case *api.Command_Pin:
 		return nil, tr.pin(cmd.By, kind.Pin)
 	case *api.Command_Unpin:

@@ -38,15 +38,14 @@ func (tr Editor) orderHotfix(cmd *api.Command, req *api.HotfixRequest) error {
 	}
 	h := &api.Hotfix{
 		Id: id, Ref: req.Ref, By: cmd.By, Reason: fleet.Line(req.Reason, fleet.MaxTroubleBytes), Ordered: tr.registry.Now(), ReplaceLive: req.ReplaceLive,
+		TakeAlong: req.TakeAlong,
 	}
 	if tr.noteWhatHostsRun(h); h.OnTopOf == "" && !req.ReplaceLive {
 		return rejection.Conflictf("build %s of %s was made by hand, so it cannot be told whether %s has all that hosts run: if it has, add --replace-live",
 			fleet.Short(h.OnBuild), tr.Name(), req.Ref)
 	}
-	// A rollback may return to an earlier hotfix, which is then active again.
-	releases := append(tr.KeptReleases(), tr.Running().GetRelease())
 	tr.Hotfixes = append(slices.DeleteFunc(slices.Clone(tr.Hotfixes), func(old *api.Hotfix) bool {
-		return old.Id == h.Id || !slices.ContainsFunc(releases, func(r *api.Release) bool { return tr.HotfixIn(r) == old })
+		return old.Id == h.Id || !tr.StillMatters(old)
 	}), h)
 	tr.registry.Record(cmd.By, "ordered the hotfix %s of %s%s", req.Ref, tr.Name(), fleet.Suffix(": ", req.Reason))
 	return nil
@@ -76,14 +75,14 @@ func (tr *Track) noteWhatHostsRun(h *api.Hotfix) {
 }
 
 func (tr Editor) endHotfix(by, order string, req *api.HotfixRequest) error {
-	named := slices.DeleteFunc([]*api.Hotfix{tr.PendingHotfix(), tr.ActiveHotfix()}, func(h *api.Hotfix) bool {
+	named := slices.DeleteFunc(append([]*api.Hotfix{tr.PendingHotfix()}, tr.OpenHotfixes()...), func(h *api.Hotfix) bool {
 		return h == nil || cmp.Or(req.Hotfix, h.Id) != h.Id || cmp.Or(req.Ref, h.Ref) != h.Ref
 	})
 	switch {
 	case len(named) == 0:
 		return rejection.NotFoundf("%[1]s has no such hotfix: see `fleetwave status %[1]s`", tr.Name())
 	case len(named) > 1 && req.Ref == "":
-		return rejection.Conflictf("hosts have the hotfix %[2]s, and %[3]s has yet to start: say which to end, as in `fleetwave hotfix %[1]s %[3]s --end`",
+		return rejection.Conflictf("%[1]s has the hotfixes %[2]s and %[3]s: say which to end, as in `fleetwave hotfix %[1]s %[3]s --end`",
 			tr.Name(), named[1].Ref, named[0].Ref)
 	}
 	did := "ended"
@@ -131,40 +130,58 @@ func (tr Editor) startHotfix(cmd *api.Command, id string) (*api.Rollout, error) 
 		return nil, nil
 	}
 	ship := &api.StartRolloutRequest{
-		Build: h.Build, DespiteFreeze: true, Reason: "hotfix " + h.Ref + " at commit " + fleet.Short(h.Commit) + fleet.Suffix(": ", h.Reason),
+		Build: h.Build, DespiteFreeze: true, ReplaceHotfix: true, // It has been found to be on top of what hosts run.
+		Reason: "hotfix " + h.Ref + " at commit " + fleet.Short(h.Commit) + fleet.Suffix(": ", h.Reason),
 	}
-	r, err := tr.startRollout(&api.Command{By: h.By, Decided: cmd.Decided, Kind: cmd.Kind}, ship)
+	r, err := tr.startRollout(&api.Command{By: h.By, Decided: cmd.Decided, Kind: cmd.Kind}, ship, h)
 	if h.Rollout = r.GetId(); err != nil {
 		h.Failure = err.Error()
-	} else if r.Release.Commit == "" {
-		r.Release.HotfixCommit = h.Commit
 	}
 	return r, nil
 }
 
-// shipOnOrder starts the rollout of a build that an operator has named.
+// shipOnOrder starts the rollout of a build that an operator has named, and ends the hotfixes that the order replaces.
 func (tr Editor) shipOnOrder(cmd *api.Command, req *api.StartRolloutRequest) (*api.Rollout, error) {
-	if len(tr.Hotfixes) == 0 {
-		return tr.startRollout(cmd, req)
+	pending, open, overtaken := tr.PendingHotfix(), tr.OpenHotfixes(), tr.Running()
+	r, err := tr.startRollout(cmd, req, nil)
+	if err != nil || !req.ReplaceHotfix {
+		return r, err
 	}
-	build, commit, err := tr.BuildToShip(req)
-	if err != nil {
-		return nil, err
+	replaced := slices.DeleteFunc(open, func(h *api.Hotfix) bool { return h.Rollout != overtaken.GetId() && tr.HasHotfix(r.Release, h) })
+	if pending != nil {
+		pending.Failure, replaced = cmd.By+" has shipped build "+fleet.Short(r.Release.Build)+" instead", append(replaced, pending)
 	}
-	risk := tr.CheckKeepsHotfix(build.Id, cmp.Or(commit, tr.ContentsOf(&api.Release{Build: build.Id}).Tip()))
-	if risk != nil && !req.ReplaceHotfix {
-		return nil, risk
+	for _, h := range replaced {
+		h.Displaced = ""
+		tr.registry.Record(cmd.By, "let rollout %s replace the hotfix %s of %s", r.Id, h.Ref, tr.Name())
 	}
-	replaced := cmp.Or(tr.PendingHotfix(), tr.ActiveHotfix())
-	r, err := tr.startRollout(cmd, req)
-	if err == nil {
-		r.Release.HotfixCommit = tr.HotfixIn(r.Release).GetCommit()
+	return r, nil
+}
+
+// callOffHotfixOnTopOf follows the end of a rollout that an operator has stopped. A pending hotfix would bring the same code back.
+func (tr Editor) callOffHotfixOnTopOf(stopped *api.Rollout) {
+	if h := tr.PendingHotfix(); h.GetOnBuild() == stopped.Release.Build && h.OnBuild != h.StableBuild {
+		h.Failure = "it is on top of build " + fleet.Short(h.OnBuild) + ", whose rollout " + stopped.Id + " an operator has stopped: order it again"
 	}
-	if err == nil && risk != nil {
-		if replaced == tr.PendingHotfix() {
-			replaced.Failure = cmd.By + " has shipped build " + fleet.Short(build.Id) + " instead"
-		}
-		tr.registry.Record(cmd.By, "let rollout %s replace the hotfix %s of %s", r.Id, replaced.Ref, tr.Name())
+}
+
+// reportHotfix takes a builder's report. If that has settled what the ref of the pending hotfix points to, the rules about stages apply.
+func (tr Editor) reportHotfix(cmd *api.Command) error {
+	h := tr.PendingHotfix()
+	unresolved := h != nil && h.Commit == ""
+	if err := tr.editBranch().Apply(cmd); err != nil || !unresolved || h.Commit == "" || h.Failure != "" {
+		return err
 	}
-	return r, err
+	base, repeated := tr.newestRelease(), tr.Rollout(h.Rollout)
+	if repeated != nil {
+		base = repeated.Previous
+	} else if mayGiveWayToHotfix(tr.Running()) {
+		base = tr.Stable()
+	}
+	if err := tr.checkGatesAreOpenTo(base); err != nil && !h.TakeAlong && (repeated == nil || !tr.PassesFreeze(repeated.Release)) {
+		h.Rollout, h.Failure = "", err.Error()
+	} else if repeated != nil && tr.FrozenBecause != "" && tr.FreezeOrderedMs <= h.Ordered.FleetMs {
+		tr.editBranch().LetPassFreeze(repeated.Release) // A later freeze may have stopped it at a gate.
+	}
+	return nil
 }

@@ -137,7 +137,7 @@ func (tr Editor) beginRestart(begin *api.BeginRestart) (*api.Rollout, error) {
 		tr.dropRestart("none of its hosts is left")
 		return nil, nil
 	}
-	r, err := tr.newRollout(stage, restart.By, fleet.ShallowCopy(tr.StableIn(stage)))
+	r, err := tr.newRollout(restart.By, Step{Stage: stage, To: fleet.ShallowCopy(tr.StableIn(stage)), DespiteFreeze: true})
 	if err != nil {
 		tr.dropRestart(err.Error())
 		return nil, nil

@@ -269,6 +269,9 @@ func (tr Editor) withdrawFault(w withdrawal, f fault) {
 		return
 	}
 
+	if hotfixIsAtFault := newBuild && tr.HotfixIn(origin) != nil; !hotfixIsAtFault {
+		defer tr.editBranch().KeepOpen(tr.HotfixesOnHosts(), fmt.Sprintf("rollout %s was undone (%s)", w.bad.Id, w.reason))
+	}
 	releases := slices.DeleteFunc(tr.successes(), func(r *api.Release) bool { return !covers(r) })
 	anySuccess := slices.ContainsFunc(tr.KeptReleases(), covers)
 	running := tr.Running()

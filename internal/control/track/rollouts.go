@@ -75,7 +75,8 @@ func BakedAt(r *api.Rollout) (time.Duration, bool) {
 	}
 }
 
-func (tr Editor) startRollout(cmd *api.Command, req *api.StartRolloutRequest) (*api.Rollout, error) {
+// startRollout starts the rollout of a build that an operator has named. The hotfix is nil unless the build is a pending one's.
+func (tr Editor) startRollout(cmd *api.Command, req *api.StartRolloutRequest, hotfix *api.Hotfix) (*api.Rollout, error) {
 	build, commit, err := tr.BuildToShip(req)
 	if err != nil {
 		return nil, err
@@ -85,9 +86,6 @@ func (tr Editor) startRollout(cmd *api.Command, req *api.StartRolloutRequest) (*
 	}
 	running := tr.Running()
 	switch {
-	case tr.FrozenBecause != "" && !req.DespiteFreeze:
-		return nil, rejection.Conflictf("%s is frozen (%s): run %s, or ship with --despite-freeze",
-			tr.Name(), tr.FrozenBecause, fleet.ThawCommand(tr.Name(), tr.FrozenBecause))
 	case tr.checkEndsNoRotation() != nil:
 		return nil, tr.checkEndsNoRotation()
 	case running.GetStageIndex() > 0 && !fleet.IsRotation(running) && !fleet.IsRestart(running):
@@ -99,7 +97,8 @@ func (tr Editor) startRollout(cmd *api.Command, req *api.StartRolloutRequest) (*
 	// An order can come before the leader has put a new host in its stage. The rollout must count that host all the same.
 	undo := tr.regroup(nil)
 	changes := tr.changesFor(build.Id, cmd)
-	r, err := tr.rolloutOfBuild(cmd.By, build, commit, changes)
+	step := Step{DespiteFreeze: req.DespiteFreeze, ReplaceHotfix: req.ReplaceHotfix, LoseCommits: true, OnlyItsOwnChange: hotfix != nil && !hotfix.TakeAlong}
+	r, err := tr.rolloutOfBuild(cmd.By, step, build, commit, hotfix, changes)
 	if undo(); err != nil {
 		return nil, err
 	}
@@ -113,7 +112,7 @@ func (tr Editor) startRollout(cmd *api.Command, req *api.StartRolloutRequest) (*
 	tr.accept(r, changes)
 	tr.holdWaitingPins()
 	if tr.FrozenBecause != "" {
-		tr.DespiteFreezeSequence = r.Release.Sequence
+		tr.editBranch().LetPassFreeze(r.Release)
 	}
 	tr.registry.Record(cmd.By, "started rollout %s of build %s to %s%s", r.Id, fleet.Short(build.Id), tr.Name(), fleet.Suffix(": ", req.Reason))
 	return r, nil
@@ -134,22 +133,27 @@ func (tr *Track) checkOwnPolicy(policy *api.Policy) error {
 	return nil
 }
 
-// rolloutOfBuild returns a rollout that brings a build to the first stage, with some changes. The commit may be nil.
-func (tr *Track) rolloutOfBuild(by string, build *api.Build, commit *api.Commit, changes []*api.SettingsChange) (*api.Rollout, error) {
+// rolloutOfBuild returns a rollout that brings a build to the first stage, with some changes. The commit and the hotfix may be nil.
+func (tr *Track) rolloutOfBuild(by string, step Step, build *api.Build, commit *api.Commit, hotfix *api.Hotfix, changes []*api.SettingsChange) (*api.Rollout, error) {
 	release, commit, err := tr.ReleaseOf(build, commit)
 	if err != nil {
 		return nil, err
 	}
-	r, err := tr.newRollout(0, by, tr.withSettings(release, changes))
+	if hotfix = cmp.Or(hotfix, tr.HotfixBuiltInto(release)); hotfix != nil { // A commit may have given the same bytes, as before what it reverts.
+		release, commit = &api.Release{Build: build.Id, SizeBytes: build.SizeBytes, HotfixCommit: hotfix.Commit}, nil
+	}
+	step.To = tr.withSettings(release, changes)
+	r, err := tr.newRollout(by, step)
 	if err == nil {
 		r.FromSeq, r.ToSeq = min(tr.ShippedSeq, commit.GetSeq()), commit.GetSeq()
 	}
 	return r, err
 }
 
-// newRollout returns a rollout of a release, which it takes over, with its counted hosts and policy fixed. It does not change the state.
-func (tr *Track) newRollout(stage int, by string, release *api.Release) (*api.Rollout, error) {
-	if err := cmp.Or(orders.CheckUnderstood(tr.Name(), tr.Spec), tr.checkReplace(release), tr.CheckOrder(release), tr.checkMayRun(release)); err != nil {
+// newRollout returns a rollout of a step's release, which it takes over, with its counted hosts and policy fixed. It does not change the state.
+func (tr *Track) newRollout(by string, step Step) (*api.Rollout, error) {
+	stage, release := step.Stage, step.To
+	if err := cmp.Or(orders.CheckUnderstood(tr.Name(), tr.Spec), tr.CheckStep(step), tr.checkReplace(release), tr.CheckOrder(release), tr.checkMayRun(release)); err != nil {
 		return nil, err
 	}
 	counted, stageName := tr.CountedIn(stage), lists.At(tr.Spec.Stages, stage).GetName()
@@ -446,8 +450,12 @@ func (tr Editor) EndRolledBack(decided *api.Stamp, cause api.Cause, reason strin
 	}
 	tr.end(&api.Ending{Outcome: api.Outcome_OUTCOME_ROLLED_BACK, Cause: cause, Reason: reason, Decided: decided})
 	tr.ProvisionalEndings, tr.Next = append(tr.ProvisionalEndings, r.Id), nil
-	if cause == api.Cause_CAUSE_DEADLINE || cause == api.Cause_CAUSE_STALLED || cause == api.Cause_CAUSE_INCIDENT {
+	namedByOrder := cause == api.Cause_CAUSE_OPERATOR || cause == api.Cause_CAUSE_ABORTED
+	if !namedByOrder { // Such an order decides itself what may follow.
 		tr.keepPauseOf(r)
+	}
+	if namedByOrder || r.PausedBy != "" {
+		tr.callOffHotfixOnTopOf(r)
 	}
 }
 
@@ -517,6 +525,8 @@ func (tr Editor) steer(cmd *api.Command, req *api.SteerRequest) (*api.Rollout, e
 		}
 		if r.ChosenBecause != "" {
 			tr.stopTrain(r, cmd.By, reason)
+		} else if !r.SettingsOnly && tr.Spec.Source != nil { // The train would take the commit that was shipped.
+			tr.keepPauseOf(r)
 		}
 		if r.ChosenBecause != "" && r.Release.Build != r.Previous.GetBuild() {
 			tr.editBranch().StartFloor()
@@ -538,6 +548,7 @@ func (tr Editor) markShipped(r *api.Rollout) {
 		}
 	}
 	tr.editBranch().MarkShipped(r)
+	tr.editBranch().CloseHotfixesIn(r.Release)
 }
 
 // checkGrouped refuses a rollout that the leader has decided on just before a host got other labels.
@@ -557,7 +568,7 @@ func (tr Editor) depart(pick *api.Pick) (*api.Rollout, error) {
 	if c.Build == tr.Stable().GetBuild() {
 		changes = slices.DeleteFunc(changes, (*api.SettingsChange).GetHeld) // They are held because this build cannot work with them.
 	}
-	r, err := tr.rolloutOfBuild(orders.ByTrain, tr.Build(c.Build), c, changes)
+	r, err := tr.rolloutOfBuild(orders.ByTrain, Step{}, tr.Build(c.Build), c, nil, changes)
 	if err != nil {
 		return nil, err
 	}

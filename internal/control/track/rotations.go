@@ -126,7 +126,7 @@ func (tr Editor) rotate(order *api.Rotate) (*api.Rollout, error) {
 		release.Sequence = tr.LastSequence + 1
 		release.SettingsRevision = max(release.SettingsRevision, changes[len(changes)-1].Revision)
 	}
-	r, err := tr.newRollout(stage, changes[len(changes)-1].Author, release)
+	r, err := tr.newRollout(changes[len(changes)-1].Author, Step{Stage: stage, To: release, DespiteFreeze: true})
 	if err != nil {
 		return nil, err
 	}

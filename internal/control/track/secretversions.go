@@ -158,6 +158,7 @@ func (tr Editor) rollBackSecret(cmd *api.Command, req *api.RollbackRequest) (*ap
 	w := orderedWithdrawal(cmd, cmp.Or(tr.Rollout(change.Rollout), tr.Latest()))
 	change.State = api.SettingsChange_STATE_REJECTED
 
+	defer tr.editBranch().KeepOpen(tr.HotfixesOnHosts(), "secret "+bad.Name+" was "+w.reason)
 	switch r := tr.Running(); {
 	case r != nil && broughtOnlyIt(r):
 		tr.EndRolledBack(w.decided, w.cause, w.reason)
@@ -166,7 +167,6 @@ func (tr Editor) rollBackSecret(cmd *api.Command, req *api.RollbackRequest) (*ap
 		}
 	case r != nil && hasIt(r.Release):
 		tr.EndRolledBack(w.decided, api.Cause_CAUSE_OVERTAKEN, "its secret "+bad.Name+" was "+w.reason)
-		tr.keepPauseOf(r)
 	}
 	tr.takeVersionAway(w, bad, previous)
 	tr.registry.Record(cmd.By, "rolled secret %s of %s back from version %d to %d%s", bad.Name, tr.Name(), bad.Version, previous.Version, fleet.Suffix(": ", req.Reason))

@@ -293,16 +293,16 @@ func (tr *Track) PendingSettings() *api.PendingSettings {
 // rollOutSettings starts a rollout of the stable build with the file that is due.
 func (tr Editor) rollOutSettings(revision uint32) (*api.Rollout, error) {
 	due := tr.DueChanges()
-	if len(due) == 0 || revision != tr.SettingsRevision || tr.Running() != nil || tr.FrozenBecause != "" && !tr.passesFreeze(due[0]) {
+	if len(due) == 0 || revision != tr.SettingsRevision || tr.Running() != nil {
 		return nil, rejection.Conflictf("revision %d of the settings of %s cannot roll out now", revision, tr.Name())
 	}
 	release := proto.CloneOf(tr.Stable())
-	r, err := tr.newRollout(0, due[len(due)-1].Author, tr.withSettings(release, due))
+	r, err := tr.newRollout(due[len(due)-1].Author, Step{To: tr.withSettings(release, due), DespiteFreeze: tr.passesFreeze(due[0])})
 	if err != nil {
-		return nil, err
+		return nil, rejection.Conflictf("revision %d of the settings cannot roll out now: %v", revision, err)
 	}
 	if r.SettingsOnly = true; tr.FrozenBecause != "" && tr.stageThatFreezeKeepsBehind() == nil {
-		tr.DespiteFreezeSequence = r.Release.Sequence
+		tr.editBranch().LetPassFreeze(r.Release)
 	}
 	tr.accept(r, due)
 	return r, nil

@@ -314,10 +314,10 @@ func (tr Editor) enterStage(enter *api.EnterStage) (*api.Rollout, error) {
 		return nil, rejection.Conflictf("release %d of %s has not passed the gate of stage %d", enter.Sequence, tr.Name(), stage+1)
 	case tr.LostSecret(stage, w.Release) != "":
 		return nil, rejection.Conflictf("release %d of %s needs a secret that a restore has lost", enter.Sequence, tr.Name())
-	case tr.Running() != nil || tr.FrozenBecause != "" && !tr.PassesFreeze(w.Release):
-		return nil, rejection.Conflictf("%s is frozen, or has a running rollout", tr.Name())
+	case tr.Running() != nil:
+		return nil, rejection.Conflictf("%s has a running rollout", tr.Name())
 	}
-	r, err := tr.newRollout(stage, "stages", proto.CloneOf(w.Release))
+	r, err := tr.newRollout("stages", Step{Stage: stage, To: proto.CloneOf(w.Release), DespiteFreeze: tr.PassesFreeze(w.Release)})
 	if err != nil {
 		return nil, err
 	}

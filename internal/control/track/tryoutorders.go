@@ -322,10 +322,10 @@ func (tr Editor) startTryout(t *api.TryoutRecord, pin *api.Pin) error {
 	}
 	own := Editor{tr.TrackOf(t)}
 	// As in a canary run, the release's id is its own even if another release has the same bytes.
-	r, err := own.newRollout(0, t.Tryout.By, &api.Release{
+	r, err := own.newRollout(t.Tryout.By, Step{To: &api.Release{
 		Id: fleet.ReleaseID(build.Id+t.Tryout.Id, held.Run), Build: build.Id, SizeBytes: build.SizeBytes, Commit: t.Tryout.Commit,
 		Run: held.Run, SettingsRevision: held.SettingsRevision, Sequence: tr.LastSequence + 1,
-	})
+	}})
 	if err != nil {
 		t.Track = nil
 		return err
@@ -346,17 +346,6 @@ func (tr *Track) tryoutPolicy(t *api.TryoutRecord, run *api.Run) *api.Policy {
 	needed := fleet.Millis(policy.BakeMs+startsForAVerdict*run.GetHealth().GetStartTimeoutMs()) + tryoutSlack
 	policy.DeadlineMs = min(needed, fleet.MaxDeadline).Milliseconds()
 	return policy
-}
-
-// checkNotOnlyTried refuses an order to ship a build that only a tryout has made.
-func (tr *Track) checkNotOnlyTried(req *api.StartRolloutRequest) error {
-	for _, t := range tr.Tryouts {
-		if build := t.Tryout.Build; req.Build != "" && strings.HasPrefix(build, req.Build) && tr.isOnlyTried(build) {
-			return rejection.Conflictf("build %s was made for the tryout of %s, from unmerged code: merge that, or ship it with `fleetwave hotfix`",
-				fleet.Short(build), t.Tryout.Ref)
-		}
-	}
-	return nil
 }
 
 // isOnlyTried reports whether a tryout's build is still kept, and neither a commit, an operator nor a hotfix has given the same bytes.

@@ -66,12 +66,10 @@ func (tr *Track) ChangesDespiteFreeze() []*api.SettingsChange {
 	return nil
 }
 
-// stageThatFreezeKeepsBehind returns a stage to which new settings would also bring a release that the freeze is keeping from it, or nil.
+// stageThatFreezeKeepsBehind returns a stage to which new settings would also bring a release that is being kept from it, or nil.
 func (tr *Track) stageThatFreezeKeepsBehind() *api.RolloutStage {
-	for stage := 1; stage <= tr.LastStage() && !tr.PassesFreeze(tr.newestRelease()); stage++ {
-		if !sameCode(tr.StableIn(stage), tr.newestRelease()) {
-			return tr.Spec.Stages[stage]
-		}
+	if stage, why := tr.stageKeptFrom(tr.newestRelease()); why != "" {
+		return tr.Spec.Stages[stage]
 	}
 	return nil
 }

@@ -67,7 +67,7 @@ func (k *Canaries) plan(svc *state.Service, available []*canaryGroup) (placed []
 			return placed
 		case (job.Urgency == judge.Spare || searching && job.Urgency > judge.Waiting) && 4*len(available) <= len(k.groups):
 			// Work that no commit is waiting for leaves a quarter of the groups free for work that comes later.
-		case svc.JobAwaits(job) != nil:
+		case svc.JobAwaits(job) != nil || svc.HotfixLackedByJob(job) != nil:
 		case job.IsProbe:
 			i, build := slices.IndexFunc(available, k.trustedIn()), e.Probe.GetBuild()
 			if i >= 0 && len(available) > max(1, len(k.groups)/groupsPerFreeOne) && e.Probed.Canaries.Running == nil && incident == nil &&
@@ -236,6 +236,9 @@ func (k *Canaries) probeIncident(svc *state.Service, incident *api.Incident) []p
 			break // The stable release is what the hosts run already, so to start it again changes nothing.
 		}
 		if !e.Waits || e.Out || e.Stopped || e.Seq < first || svc.Awaits(e) != nil || g.Stage > 0 || !ready(svc, e) || e.Status < judge.Untried || e.Status == judge.Barred {
+			continue
+		}
+		if svc.HotfixLackedByJob(judge.Job{Entry: e}) != nil {
 			continue
 		}
 		if g.Borrowed && k.State.HostsNamed(e.Canaries.FailedOn()).Intersects(svc.Canaries()) {

@@ -24,8 +24,8 @@ func (a *app) hotfixCommand() *cobra.Command {
 		func(ctx context.Context, key string, args []string) error {
 			if order.Key, order.Service, order.Ref = key, args[0], optional(args[1:]); order.Ref == "" && !order.End {
 				return usageError("REF is missing: give the branch or the tag that has the fix")
-			} else if order.End && order.ReplaceLive {
-				return usageError("--replace-live is for shipping a hotfix, and not for --end")
+			} else if order.End && (order.ReplaceLive || order.TakeAlong) {
+				return usageError("--replace-live and --take-along are for shipping a hotfix, and not for --end")
 			}
 			done, err := a.client.Hotfix(ctx, order)
 			switch {
@@ -44,6 +44,7 @@ func (a *app) hotfixCommand() *cobra.Command {
 		})
 	c.Flags().BoolVar(&order.End, "end", false, "call the hotfix off or, if it has shipped, let commits replace it although they may lack its change")
 	c.Flags().BoolVar(&order.ReplaceLive, "replace-live", false, "go ahead although the ref may lack a commit, a hotfix or a change by hand that hosts run")
+	c.Flags().BoolVar(&order.TakeAlong, "take-along", false, "go ahead although the hotfix takes to later stages what a freeze or a doubt keeps in the first")
 	c.Flags().BoolVarP(&detach, "detach", "d", false, "return once it has been ordered, without waiting for its build and its rollout")
 	reasonFlag(c, &order.Reason)
 	return a.onService(c)
@@ -83,7 +84,7 @@ func (a *app) awaitHotfix(ctx context.Context, order *api.HotfixRequest) (*api.R
 				continue
 			}
 			if h.Build == "" {
-				view.line("Commit %s has been shipped as a hotfix already, so nothing is changed now.", short(h.Commit))
+				view.line("Commit %s has been shipped as a hotfix already, so it is not built again. It goes on to any stage that lacks it.", short(h.Commit))
 			} else if h.Lacks != "" {
 				view.line("Warning: it lacks %s.", printable(h.Lacks))
 			}
