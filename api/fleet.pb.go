@@ -4781,6 +4781,10 @@ type Goal struct {
 	DataHomeThrough uint64 `protobuf:"varint,8100,opt,name=data_home_through,json=dataHomeThrough,proto3" json:"data_home_through,omitempty"`
 	// Absent if no host's switch is deferred.
 	Deferral *Deferral `protobuf:"bytes,10500,opt,name=deferral,proto3" json:"deferral,omitempty"`
+	// Present if a host must ask for a turn before it stops a healthy program for a reason of its own.
+	AskedTurns *AskedTurns `protobuf:"bytes,10501,opt,name=asked_turns,json=askedTurns,proto3" json:"asked_turns,omitempty"`
+	// The hosts that have been given labels on which the service's programs depend, and have yet to say that theirs follow those.
+	MovedHosts []byte `protobuf:"bytes,10502,opt,name=moved_hosts,json=movedHosts,proto3" json:"moved_hosts,omitempty"`
 	// For a data service: the readers in its present file. They may read any release, so that a rollback does not take their data away.
 	Readers       []string `protobuf:"bytes,10790,rep,name=readers,proto3" json:"readers,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -5011,6 +5015,20 @@ func (x *Goal) GetDataHomeThrough() uint64 {
 func (x *Goal) GetDeferral() *Deferral {
 	if x != nil {
 		return x.Deferral
+	}
+	return nil
+}
+
+func (x *Goal) GetAskedTurns() *AskedTurns {
+	if x != nil {
+		return x.AskedTurns
+	}
+	return nil
+}
+
+func (x *Goal) GetMovedHosts() []byte {
+	if x != nil {
+		return x.MovedHosts
 	}
 	return nil
 }
@@ -8779,8 +8797,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x14PRIORITY_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11PRIORITY_ROLLBACK\x10\x01\x12\x11\n" +
 	"\rPRIORITY_NEXT\x10\x02\x12\x12\n" +
-	"\x0ePRIORITY_SPARE\x10\x03\"\xc0\n" +
-	"\n" +
+	"\x0ePRIORITY_SPARE\x10\x03\"\x9e\v\n" +
 	"\x04Goal\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x127\n" +
 	"\n" +
@@ -8813,7 +8830,11 @@ const file_fleet_proto_rawDesc = "" +
 	"\x0erunning_policy\x18\x8c. \x01(\v2\x14.fleetwave.v1.PolicyR\rrunningPolicy\x120\n" +
 	"\x13running_comparisons\x18\x8d. \x01(\fR\x12runningComparisons\x12+\n" +
 	"\x11data_home_through\x18\xa4? \x01(\x04R\x0fdataHomeThrough\x123\n" +
-	"\bdeferral\x18\x84R \x01(\v2\x16.fleetwave.v1.DeferralR\bdeferral\x12\x19\n" +
+	"\bdeferral\x18\x84R \x01(\v2\x16.fleetwave.v1.DeferralR\bdeferral\x12:\n" +
+	"\vasked_turns\x18\x85R \x01(\v2\x18.fleetwave.v1.AskedTurnsR\n" +
+	"askedTurns\x12 \n" +
+	"\vmoved_hosts\x18\x86R \x01(\fR\n" +
+	"movedHosts\x12\x19\n" +
 	"\areaders\x18\xa6T \x03(\tR\areaders\x1aA\n" +
 	"\x13UnchangedSinceEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -9345,11 +9366,12 @@ var file_fleet_proto_goTypes = []any{
 	(*Advertise)(nil),       // 98: fleetwave.v1.Advertise
 	(*SingleRun)(nil),       // 99: fleetwave.v1.SingleRun
 	(*Deferral)(nil),        // 100: fleetwave.v1.Deferral
-	(*Tryout)(nil),          // 101: fleetwave.v1.Tryout
-	(*Awaited)(nil),         // 102: fleetwave.v1.Awaited
-	(*Waiver)(nil),          // 103: fleetwave.v1.Waiver
-	(*CommitState)(nil),     // 104: fleetwave.v1.CommitState
-	(*Read)(nil),            // 105: fleetwave.v1.Read
+	(*AskedTurns)(nil),      // 101: fleetwave.v1.AskedTurns
+	(*Tryout)(nil),          // 102: fleetwave.v1.Tryout
+	(*Awaited)(nil),         // 103: fleetwave.v1.Awaited
+	(*Waiver)(nil),          // 104: fleetwave.v1.Waiver
+	(*CommitState)(nil),     // 105: fleetwave.v1.CommitState
+	(*Read)(nil),            // 106: fleetwave.v1.Read
 }
 var file_fleet_proto_depIdxs = []int32{
 	3,   // 0: fleetwave.v1.Exclusion.ends:type_name -> fleetwave.v1.Node.ExclusionEnds
@@ -9439,95 +9461,96 @@ var file_fleet_proto_depIdxs = []int32{
 	56,  // 84: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
 	43,  // 85: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
 	100, // 86: fleetwave.v1.Goal.deferral:type_name -> fleetwave.v1.Deferral
-	53,  // 87: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	53,  // 88: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	54,  // 89: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	58,  // 90: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	53,  // 91: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	53,  // 92: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	53,  // 93: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	53,  // 94: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	43,  // 95: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	19,  // 96: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	62,  // 97: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	63,  // 98: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	68,  // 99: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	61,  // 100: fleetwave.v1.Rollout.host_notes:type_name -> fleetwave.v1.HostNotes
-	19,  // 101: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	19,  // 102: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,   // 103: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,   // 104: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	19,  // 105: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	19,  // 106: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	67,  // 107: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	13,  // 108: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
-	19,  // 109: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
-	19,  // 110: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
-	60,  // 111: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	48,  // 112: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	72,  // 113: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	72,  // 114: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	64,  // 115: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
-	66,  // 116: fleetwave.v1.Notification.pin:type_name -> fleetwave.v1.PinStatus
-	101, // 117: fleetwave.v1.Notification.tryout:type_name -> fleetwave.v1.Tryout
-	19,  // 118: fleetwave.v1.PinStatus.since:type_name -> fleetwave.v1.Stamp
-	19,  // 119: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	19,  // 120: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	19,  // 121: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	70,  // 122: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
-	14,  // 123: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
-	19,  // 124: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
-	19,  // 125: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	19,  // 126: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	19,  // 127: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	69,  // 128: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	71,  // 129: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
-	72,  // 130: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	19,  // 131: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	48,  // 132: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	74,  // 133: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
-	77,  // 134: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
-	78,  // 135: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
-	102, // 136: fleetwave.v1.Commit.awaited:type_name -> fleetwave.v1.Awaited
-	19,  // 137: fleetwave.v1.Commit.let_through:type_name -> fleetwave.v1.Stamp
-	103, // 138: fleetwave.v1.Commit.waiver:type_name -> fleetwave.v1.Waiver
-	71,  // 139: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
-	19,  // 140: fleetwave.v1.Commit.probe_excused:type_name -> fleetwave.v1.Stamp
-	104, // 141: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
-	19,  // 142: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
-	19,  // 143: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
-	19,  // 144: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
-	76,  // 145: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
-	76,  // 146: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
-	76,  // 147: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
-	75,  // 148: fleetwave.v1.Trial.hearing:type_name -> fleetwave.v1.Hearing
-	76,  // 149: fleetwave.v1.Hearing.open:type_name -> fleetwave.v1.Round
-	76,  // 150: fleetwave.v1.Hearing.lost:type_name -> fleetwave.v1.Round
-	19,  // 151: fleetwave.v1.Hearing.last_setback:type_name -> fleetwave.v1.Stamp
-	94,  // 152: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
-	94,  // 153: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
-	19,  // 154: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
-	19,  // 155: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
-	19,  // 156: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
-	15,  // 157: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
-	94,  // 158: fleetwave.v1.Round.repeat:type_name -> fleetwave.v1.Round.Side
-	16,  // 159: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
-	17,  // 160: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
-	19,  // 161: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
-	0,   // 162: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	39,  // 163: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	105, // 164: fleetwave.v1.Run.ReadsEntry.value:type_name -> fleetwave.v1.Read
-	36,  // 165: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	39,  // 166: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	42,  // 167: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	44,  // 168: fleetwave.v1.Policy.MaxUnavailablePerEntry.value:type_name -> fleetwave.v1.Amount
-	73,  // 169: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
-	10,  // 170: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	171, // [171:171] is the sub-list for method output_type
-	171, // [171:171] is the sub-list for method input_type
-	171, // [171:171] is the sub-list for extension type_name
-	171, // [171:171] is the sub-list for extension extendee
-	0,   // [0:171] is the sub-list for field type_name
+	101, // 87: fleetwave.v1.Goal.asked_turns:type_name -> fleetwave.v1.AskedTurns
+	53,  // 88: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	53,  // 89: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	54,  // 90: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	58,  // 91: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	53,  // 92: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	53,  // 93: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	53,  // 94: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	53,  // 95: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	43,  // 96: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	19,  // 97: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	62,  // 98: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	63,  // 99: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	68,  // 100: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	61,  // 101: fleetwave.v1.Rollout.host_notes:type_name -> fleetwave.v1.HostNotes
+	19,  // 102: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	19,  // 103: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,   // 104: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,   // 105: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	19,  // 106: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	19,  // 107: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	67,  // 108: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	13,  // 109: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
+	19,  // 110: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
+	19,  // 111: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
+	60,  // 112: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	48,  // 113: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	72,  // 114: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	72,  // 115: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	64,  // 116: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
+	66,  // 117: fleetwave.v1.Notification.pin:type_name -> fleetwave.v1.PinStatus
+	102, // 118: fleetwave.v1.Notification.tryout:type_name -> fleetwave.v1.Tryout
+	19,  // 119: fleetwave.v1.PinStatus.since:type_name -> fleetwave.v1.Stamp
+	19,  // 120: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	19,  // 121: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	19,  // 122: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	70,  // 123: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
+	14,  // 124: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
+	19,  // 125: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	19,  // 126: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	19,  // 127: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	19,  // 128: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	69,  // 129: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	71,  // 130: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	72,  // 131: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	19,  // 132: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	48,  // 133: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	74,  // 134: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
+	77,  // 135: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
+	78,  // 136: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
+	103, // 137: fleetwave.v1.Commit.awaited:type_name -> fleetwave.v1.Awaited
+	19,  // 138: fleetwave.v1.Commit.let_through:type_name -> fleetwave.v1.Stamp
+	104, // 139: fleetwave.v1.Commit.waiver:type_name -> fleetwave.v1.Waiver
+	71,  // 140: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
+	19,  // 141: fleetwave.v1.Commit.probe_excused:type_name -> fleetwave.v1.Stamp
+	105, // 142: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
+	19,  // 143: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
+	19,  // 144: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
+	19,  // 145: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
+	76,  // 146: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
+	76,  // 147: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
+	76,  // 148: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
+	75,  // 149: fleetwave.v1.Trial.hearing:type_name -> fleetwave.v1.Hearing
+	76,  // 150: fleetwave.v1.Hearing.open:type_name -> fleetwave.v1.Round
+	76,  // 151: fleetwave.v1.Hearing.lost:type_name -> fleetwave.v1.Round
+	19,  // 152: fleetwave.v1.Hearing.last_setback:type_name -> fleetwave.v1.Stamp
+	94,  // 153: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
+	94,  // 154: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
+	19,  // 155: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
+	19,  // 156: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
+	19,  // 157: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
+	15,  // 158: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
+	94,  // 159: fleetwave.v1.Round.repeat:type_name -> fleetwave.v1.Round.Side
+	16,  // 160: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
+	17,  // 161: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
+	19,  // 162: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
+	0,   // 163: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	39,  // 164: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	106, // 165: fleetwave.v1.Run.ReadsEntry.value:type_name -> fleetwave.v1.Read
+	36,  // 166: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	39,  // 167: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	42,  // 168: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	44,  // 169: fleetwave.v1.Policy.MaxUnavailablePerEntry.value:type_name -> fleetwave.v1.Amount
+	73,  // 170: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
+	10,  // 171: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	172, // [172:172] is the sub-list for method output_type
+	172, // [172:172] is the sub-list for method input_type
+	172, // [172:172] is the sub-list for extension type_name
+	172, // [172:172] is the sub-list for extension extendee
+	0,   // [0:172] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }

@@ -2319,9 +2319,11 @@ type HostMemory struct {
 	// Set on a memory that an agent has found at its start, and that may not survive a power cut. It is never written to the disk.
 	Unsaved bool `protobuf:"varint,6,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
 	// Absent in a memory that version 0.4.0 wrote.
-	FormerHome    *FormerHome `protobuf:"bytes,8100,opt,name=former_home,json=formerHome,proto3" json:"former_home,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FormerHome *FormerHome `protobuf:"bytes,8100,opt,name=former_home,json=formerHome,proto3" json:"former_home,omitempty"`
+	// For each program whose release has run.overrides: a digest of the variables that the host's labels gave it.
+	VariablesGiven map[uint64]string `protobuf:"bytes,10500,rep,name=variables_given,json=variablesGiven,proto3" json:"variables_given,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HostMemory) Reset() {
@@ -2399,6 +2401,13 @@ func (x *HostMemory) GetUnsaved() bool {
 func (x *HostMemory) GetFormerHome() *FormerHome {
 	if x != nil {
 		return x.FormerHome
+	}
+	return nil
+}
+
+func (x *HostMemory) GetVariablesGiven() map[uint64]string {
+	if x != nil {
+		return x.VariablesGiven
 	}
 	return nil
 }
@@ -2891,7 +2900,7 @@ const file_host_proto_rawDesc = "" +
 	"\x11FAULT_NEVER_READY\x10\x02\x12\x13\n" +
 	"\x0fFAULT_UNHEALTHY\x10\x03\x12\x0e\n" +
 	"\n" +
-	"FAULT_HOST\x10\x04\"\xa0\x02\n" +
+	"FAULT_HOST\x10\x04\"\xbb\x03\n" +
 	"\n" +
 	"HostMemory\x12(\n" +
 	"\x04goal\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x04goal\x12)\n" +
@@ -2902,7 +2911,11 @@ const file_host_proto_rawDesc = "" +
 	"hasStarted\x12\x18\n" +
 	"\aunsaved\x18\x06 \x01(\bR\aunsaved\x12:\n" +
 	"\vformer_home\x18\xa4? \x01(\v2\x18.fleetwave.v1.FormerHomeR\n" +
-	"formerHome\"R\n" +
+	"formerHome\x12V\n" +
+	"\x0fvariables_given\x18\x84R \x03(\v2,.fleetwave.v1.HostMemory.VariablesGivenEntryR\x0evariablesGiven\x1aA\n" +
+	"\x13VariablesGivenEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"R\n" +
 	"\n" +
 	"FormerHome\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x04R\athrough\x12\x12\n" +
@@ -2958,7 +2971,7 @@ func file_host_proto_rawDescGZIP() []byte {
 }
 
 var file_host_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_host_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_host_proto_goTypes = []any{
 	(Program_Phase)(0),         // 0: fleetwave.v1.Program.Phase
 	(Program_Fault)(0),         // 1: fleetwave.v1.Program.Fault
@@ -2991,10 +3004,11 @@ var file_host_proto_goTypes = []any{
 	nil,                        // 28: fleetwave.v1.Containment.UnenforceableLimitsEntry
 	nil,                        // 29: fleetwave.v1.StartProgram.EnvEntry
 	nil,                        // 30: fleetwave.v1.StartProgram.PortListensEntry
-	(*Release)(nil),            // 31: fleetwave.v1.Release
-	(Run_Home)(0),              // 32: fleetwave.v1.Run.Home
-	(*RequestCounts)(nil),      // 33: fleetwave.v1.RequestCounts
-	(*Signed)(nil),             // 34: fleetwave.v1.Signed
+	nil,                        // 31: fleetwave.v1.HostMemory.VariablesGivenEntry
+	(*Release)(nil),            // 32: fleetwave.v1.Release
+	(Run_Home)(0),              // 33: fleetwave.v1.Run.Home
+	(*RequestCounts)(nil),      // 34: fleetwave.v1.RequestCounts
+	(*Signed)(nil),             // 35: fleetwave.v1.Signed
 }
 var file_host_proto_depIdxs = []int32{
 	28, // 0: fleetwave.v1.Containment.unenforceable_limits:type_name -> fleetwave.v1.Containment.UnenforceableLimitsEntry
@@ -3010,43 +3024,44 @@ var file_host_proto_depIdxs = []int32{
 	13, // 10: fleetwave.v1.SupervisorOrder.change_data:type_name -> fleetwave.v1.ChangeData
 	17, // 11: fleetwave.v1.SupervisorOrder.make_way:type_name -> fleetwave.v1.MakeWay
 	14, // 12: fleetwave.v1.ChangeData.to:type_name -> fleetwave.v1.DataVersion
-	31, // 13: fleetwave.v1.DataVersion.release:type_name -> fleetwave.v1.Release
+	32, // 13: fleetwave.v1.DataVersion.release:type_name -> fleetwave.v1.Release
 	14, // 14: fleetwave.v1.DataVersion.next:type_name -> fleetwave.v1.DataVersion
 	16, // 15: fleetwave.v1.SetDrain.drain:type_name -> fleetwave.v1.Drain
-	31, // 16: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
+	32, // 16: fleetwave.v1.StartProgram.release:type_name -> fleetwave.v1.Release
 	29, // 17: fleetwave.v1.StartProgram.env:type_name -> fleetwave.v1.StartProgram.EnvEntry
 	19, // 18: fleetwave.v1.StartProgram.secrets:type_name -> fleetwave.v1.SecretVariable
 	30, // 19: fleetwave.v1.StartProgram.port_listens:type_name -> fleetwave.v1.StartProgram.PortListensEntry
-	32, // 20: fleetwave.v1.StartProgram.home:type_name -> fleetwave.v1.Run.Home
+	33, // 20: fleetwave.v1.StartProgram.home:type_name -> fleetwave.v1.Run.Home
 	14, // 21: fleetwave.v1.StartProgram.data:type_name -> fleetwave.v1.DataVersion
 	24, // 22: fleetwave.v1.SupervisorState.programs:type_name -> fleetwave.v1.Program
 	23, // 23: fleetwave.v1.SupervisorState.traffic:type_name -> fleetwave.v1.ReleaseTraffic
-	33, // 24: fleetwave.v1.ReleaseTraffic.total:type_name -> fleetwave.v1.RequestCounts
-	33, // 25: fleetwave.v1.ReleaseTraffic.recent:type_name -> fleetwave.v1.RequestCounts
-	31, // 26: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
+	34, // 24: fleetwave.v1.ReleaseTraffic.total:type_name -> fleetwave.v1.RequestCounts
+	34, // 25: fleetwave.v1.ReleaseTraffic.recent:type_name -> fleetwave.v1.RequestCounts
+	32, // 26: fleetwave.v1.Program.release:type_name -> fleetwave.v1.Release
 	0,  // 27: fleetwave.v1.Program.phase:type_name -> fleetwave.v1.Program.Phase
 	1,  // 28: fleetwave.v1.Program.fault:type_name -> fleetwave.v1.Program.Fault
 	16, // 29: fleetwave.v1.Program.newer_drain:type_name -> fleetwave.v1.Drain
 	14, // 30: fleetwave.v1.Program.data:type_name -> fleetwave.v1.DataVersion
-	32, // 31: fleetwave.v1.Program.home:type_name -> fleetwave.v1.Run.Home
-	34, // 32: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
-	31, // 33: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
+	33, // 31: fleetwave.v1.Program.home:type_name -> fleetwave.v1.Run.Home
+	35, // 32: fleetwave.v1.HostMemory.goal:type_name -> fleetwave.v1.Signed
+	32, // 33: fleetwave.v1.HostMemory.good:type_name -> fleetwave.v1.Release
 	27, // 34: fleetwave.v1.HostMemory.records:type_name -> fleetwave.v1.Record
 	26, // 35: fleetwave.v1.HostMemory.former_home:type_name -> fleetwave.v1.FormerHome
-	2,  // 36: fleetwave.v1.Record.fallback:type_name -> fleetwave.v1.Record.Fallback
-	6,  // 37: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
-	9,  // 38: fleetwave.v1.Host.SearchProgramLog:input_type -> fleetwave.v1.SearchLogRequest
-	4,  // 39: fleetwave.v1.Host.GetContainment:input_type -> fleetwave.v1.ContainmentRequest
-	3,  // 40: fleetwave.v1.Goals.GetGoal:input_type -> fleetwave.v1.GoalRequest
-	8,  // 41: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
-	10, // 42: fleetwave.v1.Host.SearchProgramLog:output_type -> fleetwave.v1.SearchLogResponse
-	5,  // 43: fleetwave.v1.Host.GetContainment:output_type -> fleetwave.v1.Containment
-	34, // 44: fleetwave.v1.Goals.GetGoal:output_type -> fleetwave.v1.Signed
-	41, // [41:45] is the sub-list for method output_type
-	37, // [37:41] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	31, // 36: fleetwave.v1.HostMemory.variables_given:type_name -> fleetwave.v1.HostMemory.VariablesGivenEntry
+	2,  // 37: fleetwave.v1.Record.fallback:type_name -> fleetwave.v1.Record.Fallback
+	6,  // 38: fleetwave.v1.Host.GetProgramLog:input_type -> fleetwave.v1.ProgramLogRequest
+	9,  // 39: fleetwave.v1.Host.SearchProgramLog:input_type -> fleetwave.v1.SearchLogRequest
+	4,  // 40: fleetwave.v1.Host.GetContainment:input_type -> fleetwave.v1.ContainmentRequest
+	3,  // 41: fleetwave.v1.Goals.GetGoal:input_type -> fleetwave.v1.GoalRequest
+	8,  // 42: fleetwave.v1.Host.GetProgramLog:output_type -> fleetwave.v1.ProgramLog
+	10, // 43: fleetwave.v1.Host.SearchProgramLog:output_type -> fleetwave.v1.SearchLogResponse
+	5,  // 44: fleetwave.v1.Host.GetContainment:output_type -> fleetwave.v1.Containment
+	35, // 45: fleetwave.v1.Goals.GetGoal:output_type -> fleetwave.v1.Signed
+	42, // [42:46] is the sub-list for method output_type
+	38, // [38:42] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_host_proto_init() }
@@ -3075,7 +3090,7 @@ func file_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_proto_rawDesc), len(file_host_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

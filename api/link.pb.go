@@ -91,6 +91,13 @@ const (
 	Fact_KIND_HELD_UP_BY Fact_Kind = 9300
 	// There is no subject. The program is about to be stopped, so that run.advertise fails, or the host is drained and it has yet to exit.
 	Fact_KIND_STOPPING Fact_Kind = 10500
+	// There is no subject. The host has a reason of its own to stop a healthy program, and does so only once the goal's asked_turns has it.
+	Fact_KIND_ASKS_FOR_TURN Fact_Kind = 10501
+	// There is no subject. This data service's candidate stands aside, and restarts no program until the host has asked for a turn.
+	Fact_KIND_STANDS_ASIDE Fact_Kind = 10502
+	// For a service whose programs depend on their host's labels. If the goal's moved_hosts has the host, and every program there has what
+	// its present labels give, the subject is a digest of those labels. Otherwise there is none.
+	Fact_KIND_FOLLOWS_LABELS Fact_Kind = 10503
 	// These are about the host, and not about a service. The subject is a processor, by Go's name for it, or a version of Fleetwave.
 	Fact_KIND_PROCESSOR          Fact_Kind = 30
 	Fact_KIND_AGENT_VERSION      Fact_Kind = 31
@@ -136,6 +143,9 @@ var (
 		8101:  "KIND_FAILED_TO_STOP",
 		9300:  "KIND_HELD_UP_BY",
 		10500: "KIND_STOPPING",
+		10501: "KIND_ASKS_FOR_TURN",
+		10502: "KIND_STANDS_ASIDE",
+		10503: "KIND_FOLLOWS_LABELS",
 		30:    "KIND_PROCESSOR",
 		31:    "KIND_AGENT_VERSION",
 		32:    "KIND_SUPERVISOR_VERSION",
@@ -175,6 +185,9 @@ var (
 		"KIND_FAILED_TO_STOP":       8101,
 		"KIND_HELD_UP_BY":           9300,
 		"KIND_STOPPING":             10500,
+		"KIND_ASKS_FOR_TURN":        10501,
+		"KIND_STANDS_ASIDE":         10502,
+		"KIND_FOLLOWS_LABELS":       10503,
 		"KIND_PROCESSOR":            30,
 		"KIND_AGENT_VERSION":        31,
 		"KIND_SUPERVISOR_VERSION":   32,
@@ -2633,11 +2646,11 @@ const file_link_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05facts\x18\x03 \x03(\v2\x12.fleetwave.v1.FactR\x05facts\x12\x18\n" +
 	"\atrouble\x18\x04 \x01(\tR\atrouble\x12(\n" +
-	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\x97\a\n" +
+	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\xe2\a\n" +
 	"\x04Fact\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.fleetwave.v1.Fact.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\xb1\x06\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\xfc\x06\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2672,7 +2685,10 @@ const file_link_proto_rawDesc = "" +
 	"\x0fKIND_KEEPS_HOME\x10\xa4?\x12\x18\n" +
 	"\x13KIND_FAILED_TO_STOP\x10\xa5?\x12\x14\n" +
 	"\x0fKIND_HELD_UP_BY\x10\xd4H\x12\x12\n" +
-	"\rKIND_STOPPING\x10\x84R\x12\x12\n" +
+	"\rKIND_STOPPING\x10\x84R\x12\x17\n" +
+	"\x12KIND_ASKS_FOR_TURN\x10\x85R\x12\x16\n" +
+	"\x11KIND_STANDS_ASIDE\x10\x86R\x12\x18\n" +
+	"\x13KIND_FOLLOWS_LABELS\x10\x87R\x12\x12\n" +
 	"\x0eKIND_PROCESSOR\x10\x1e\x12\x16\n" +
 	"\x12KIND_AGENT_VERSION\x10\x1f\x12\x1b\n" +
 	"\x17KIND_SUPERVISOR_VERSION\x10 \x12\x19\n" +

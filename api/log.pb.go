@@ -4012,7 +4012,10 @@ type ServiceRecord struct {
 	// The hosts of the goal's deferral, and the releases that they may still run, with only their id, build and rollout.
 	DeferredHosts    []byte     `protobuf:"bytes,10501,opt,name=deferred_hosts,json=deferredHosts,proto3" json:"deferred_hosts,omitempty"`
 	DeferredReleases []*Release `protobuf:"bytes,10502,rep,name=deferred_releases,json=deferredReleases,proto3" json:"deferred_releases,omitempty"`
-	Hotfixes         []*Hotfix  `protobuf:"bytes,9801,rep,name=hotfixes,proto3" json:"hotfixes,omitempty"`
+	// The hosts of the goal's asked_turns, and those of its moved_hosts by label.
+	GrantedHosts []byte        `protobuf:"bytes,10503,opt,name=granted_hosts,json=grantedHosts,proto3" json:"granted_hosts,omitempty"`
+	MovedHosts   []*MovedHosts `protobuf:"bytes,10504,rep,name=moved_hosts,json=movedHosts,proto3" json:"moved_hosts,omitempty"`
+	Hotfixes     []*Hotfix     `protobuf:"bytes,9801,rep,name=hotfixes,proto3" json:"hotfixes,omitempty"`
 	// In order of first_day.
 	Delivery []*DeliverySums `protobuf:"bytes,10400,rep,name=delivery,proto3" json:"delivery,omitempty"`
 	// Oldest first.
@@ -4600,6 +4603,20 @@ func (x *ServiceRecord) GetDeferredHosts() []byte {
 func (x *ServiceRecord) GetDeferredReleases() []*Release {
 	if x != nil {
 		return x.DeferredReleases
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetGrantedHosts() []byte {
+	if x != nil {
+		return x.GrantedHosts
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetMovedHosts() []*MovedHosts {
+	if x != nil {
+		return x.MovedHosts
 	}
 	return nil
 }
@@ -7394,7 +7411,7 @@ const file_log_proto_rawDesc = "" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
 	"fromBackup\x12?\n" +
 	"\rfleet_freezes\x18\xa0Q \x03(\v2\x19.fleetwave.v1.FleetFreezeR\ffleetFreezes\x12$\n" +
-	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\x89\x1e\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xeb\x1e\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12\x1d\n" +
 	"\tfollowers\x18\xe8R \x03(\tR\tfollowers\x12=\n" +
@@ -7484,7 +7501,10 @@ const file_log_proto_rawDesc = "" +
 	"\x04pins\x18\xc8L \x03(\v2\x11.fleetwave.v1.PinR\x04pins\x12$\n" +
 	"\rdrained_hosts\x18\x84R \x01(\fR\fdrainedHosts\x12&\n" +
 	"\x0edeferred_hosts\x18\x85R \x01(\fR\rdeferredHosts\x12C\n" +
-	"\x11deferred_releases\x18\x86R \x03(\v2\x15.fleetwave.v1.ReleaseR\x10deferredReleases\x121\n" +
+	"\x11deferred_releases\x18\x86R \x03(\v2\x15.fleetwave.v1.ReleaseR\x10deferredReleases\x12$\n" +
+	"\rgranted_hosts\x18\x87R \x01(\fR\fgrantedHosts\x12:\n" +
+	"\vmoved_hosts\x18\x88R \x03(\v2\x18.fleetwave.v1.MovedHostsR\n" +
+	"movedHosts\x121\n" +
 	"\bhotfixes\x18\xc9L \x03(\v2\x14.fleetwave.v1.HotfixR\bhotfixes\x127\n" +
 	"\bdelivery\x18\xa0Q \x03(\v2\x1a.fleetwave.v1.DeliverySumsR\bdelivery\x125\n" +
 	"\atryouts\x18\xbcP \x03(\v2\x1a.fleetwave.v1.TryoutRecordR\atryouts\x1a<\n" +
@@ -7819,15 +7839,16 @@ var file_log_proto_goTypes = []any{
 	(*Commit)(nil),                  // 118: fleetwave.v1.Commit
 	(*CanaryRun)(nil),               // 119: fleetwave.v1.CanaryRun
 	(*Incident)(nil),                // 120: fleetwave.v1.Incident
-	(*Hotfix)(nil),                  // 121: fleetwave.v1.Hotfix
-	(*DeliverySums)(nil),            // 122: fleetwave.v1.DeliverySums
-	(*Tryout)(nil),                  // 123: fleetwave.v1.Tryout
-	(*Proposal)(nil),                // 124: fleetwave.v1.Proposal
-	(*Source)(nil),                  // 125: fleetwave.v1.Source
-	(*PinStatus)(nil),               // 126: fleetwave.v1.PinStatus
-	(*ApplyServiceResponse)(nil),    // 127: fleetwave.v1.ApplyServiceResponse
-	(*OrderTarget)(nil),             // 128: fleetwave.v1.OrderTarget
-	(CanaryRun_Result)(0),           // 129: fleetwave.v1.CanaryRun.Result
+	(*MovedHosts)(nil),              // 121: fleetwave.v1.MovedHosts
+	(*Hotfix)(nil),                  // 122: fleetwave.v1.Hotfix
+	(*DeliverySums)(nil),            // 123: fleetwave.v1.DeliverySums
+	(*Tryout)(nil),                  // 124: fleetwave.v1.Tryout
+	(*Proposal)(nil),                // 125: fleetwave.v1.Proposal
+	(*Source)(nil),                  // 126: fleetwave.v1.Source
+	(*PinStatus)(nil),               // 127: fleetwave.v1.PinStatus
+	(*ApplyServiceResponse)(nil),    // 128: fleetwave.v1.ApplyServiceResponse
+	(*OrderTarget)(nil),             // 129: fleetwave.v1.OrderTarget
+	(CanaryRun_Result)(0),           // 130: fleetwave.v1.CanaryRun.Result
 }
 var file_log_proto_depIdxs = []int32{
 	59,  // 0: fleetwave.v1.Command.at:type_name -> fleetwave.v1.Stamp
@@ -7984,51 +8005,52 @@ var file_log_proto_depIdxs = []int32{
 	107, // 151: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
 	38,  // 152: fleetwave.v1.ServiceRecord.pins:type_name -> fleetwave.v1.Pin
 	114, // 153: fleetwave.v1.ServiceRecord.deferred_releases:type_name -> fleetwave.v1.Release
-	121, // 154: fleetwave.v1.ServiceRecord.hotfixes:type_name -> fleetwave.v1.Hotfix
-	122, // 155: fleetwave.v1.ServiceRecord.delivery:type_name -> fleetwave.v1.DeliverySums
-	25,  // 156: fleetwave.v1.ServiceRecord.tryouts:type_name -> fleetwave.v1.TryoutRecord
-	123, // 157: fleetwave.v1.TryoutRecord.tryout:type_name -> fleetwave.v1.Tryout
-	86,  // 158: fleetwave.v1.TryoutRecord.order:type_name -> fleetwave.v1.TryRequest
-	24,  // 159: fleetwave.v1.TryoutRecord.track:type_name -> fleetwave.v1.ServiceRecord
-	70,  // 160: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
-	114, // 161: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	124, // 162: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	73,  // 163: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
-	125, // 164: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
-	57,  // 165: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	124, // 166: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	114, // 167: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	32,  // 168: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	114, // 169: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	31,  // 170: fleetwave.v1.StageRecord.host_loss:type_name -> fleetwave.v1.HostLoss
-	114, // 171: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	59,  // 172: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	119, // 173: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	120, // 174: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	118, // 175: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
-	118, // 176: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
-	126, // 177: fleetwave.v1.Notice.pin:type_name -> fleetwave.v1.PinStatus
-	123, // 178: fleetwave.v1.Notice.tryout:type_name -> fleetwave.v1.Tryout
-	114, // 179: fleetwave.v1.Pin.release:type_name -> fleetwave.v1.Release
-	59,  // 180: fleetwave.v1.Pin.since:type_name -> fleetwave.v1.Stamp
-	49,  // 181: fleetwave.v1.Pin.claims:type_name -> fleetwave.v1.PinClaim
-	106, // 182: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	59,  // 183: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	127, // 184: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
-	61,  // 185: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
-	128, // 186: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
-	118, // 187: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	59,  // 188: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
-	47,  // 189: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
-	58,  // 190: fleetwave.v1.VariableEdit.set:type_name -> fleetwave.v1.VariableEdit.SetEntry
-	129, // 191: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	119, // 192: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	114, // 193: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	194, // [194:194] is the sub-list for method output_type
-	194, // [194:194] is the sub-list for method input_type
-	194, // [194:194] is the sub-list for extension type_name
-	194, // [194:194] is the sub-list for extension extendee
-	0,   // [0:194] is the sub-list for field type_name
+	121, // 154: fleetwave.v1.ServiceRecord.moved_hosts:type_name -> fleetwave.v1.MovedHosts
+	122, // 155: fleetwave.v1.ServiceRecord.hotfixes:type_name -> fleetwave.v1.Hotfix
+	123, // 156: fleetwave.v1.ServiceRecord.delivery:type_name -> fleetwave.v1.DeliverySums
+	25,  // 157: fleetwave.v1.ServiceRecord.tryouts:type_name -> fleetwave.v1.TryoutRecord
+	124, // 158: fleetwave.v1.TryoutRecord.tryout:type_name -> fleetwave.v1.Tryout
+	86,  // 159: fleetwave.v1.TryoutRecord.order:type_name -> fleetwave.v1.TryRequest
+	24,  // 160: fleetwave.v1.TryoutRecord.track:type_name -> fleetwave.v1.ServiceRecord
+	70,  // 161: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
+	114, // 162: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	125, // 163: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	73,  // 164: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
+	126, // 165: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
+	57,  // 166: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	125, // 167: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	114, // 168: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	32,  // 169: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	114, // 170: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	31,  // 171: fleetwave.v1.StageRecord.host_loss:type_name -> fleetwave.v1.HostLoss
+	114, // 172: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	59,  // 173: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	119, // 174: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	120, // 175: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	118, // 176: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
+	118, // 177: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
+	127, // 178: fleetwave.v1.Notice.pin:type_name -> fleetwave.v1.PinStatus
+	124, // 179: fleetwave.v1.Notice.tryout:type_name -> fleetwave.v1.Tryout
+	114, // 180: fleetwave.v1.Pin.release:type_name -> fleetwave.v1.Release
+	59,  // 181: fleetwave.v1.Pin.since:type_name -> fleetwave.v1.Stamp
+	49,  // 182: fleetwave.v1.Pin.claims:type_name -> fleetwave.v1.PinClaim
+	106, // 183: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	59,  // 184: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	128, // 185: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
+	61,  // 186: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
+	129, // 187: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
+	118, // 188: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	59,  // 189: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
+	47,  // 190: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
+	58,  // 191: fleetwave.v1.VariableEdit.set:type_name -> fleetwave.v1.VariableEdit.SetEntry
+	130, // 192: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	119, // 193: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	114, // 194: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	195, // [195:195] is the sub-list for method output_type
+	195, // [195:195] is the sub-list for method input_type
+	195, // [195:195] is the sub-list for extension type_name
+	195, // [195:195] is the sub-list for extension extendee
+	0,   // [0:195] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }

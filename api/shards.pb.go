@@ -75,20 +75,123 @@ func (x *Deferral) GetReleases() []string {
 	return nil
 }
 
+// The hosts that have asked for a turn, and have been granted one. Each counts as unavailable until it is taken out again.
+type AskedTurns struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Granted       []byte                 `protobuf:"bytes,1,opt,name=granted,proto3" json:"granted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AskedTurns) Reset() {
+	*x = AskedTurns{}
+	mi := &file_shards_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AskedTurns) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AskedTurns) ProtoMessage() {}
+
+func (x *AskedTurns) ProtoReflect() protoreflect.Message {
+	mi := &file_shards_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AskedTurns.ProtoReflect.Descriptor instead.
+func (*AskedTurns) Descriptor() ([]byte, []int) {
+	return file_shards_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AskedTurns) GetGranted() []byte {
+	if x != nil {
+		return x.Granted
+	}
+	return nil
+}
+
+// The hosts whose programs may still have the data or the settings for an earlier value of a label.
+type MovedHosts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Label         string                 `protobuf:"bytes,1,opt,name=label,proto3" json:"label,omitempty"`
+	Hosts         []byte                 `protobuf:"bytes,2,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MovedHosts) Reset() {
+	*x = MovedHosts{}
+	mi := &file_shards_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MovedHosts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MovedHosts) ProtoMessage() {}
+
+func (x *MovedHosts) ProtoReflect() protoreflect.Message {
+	mi := &file_shards_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MovedHosts.ProtoReflect.Descriptor instead.
+func (*MovedHosts) Descriptor() ([]byte, []int) {
+	return file_shards_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MovedHosts) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *MovedHosts) GetHosts() []byte {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
 // Gives and takes back the turns that are no part of a wave or a rollback. Each field is a set of hosts.
 type ChangeTurns struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Defer         []byte                 `protobuf:"bytes,1,opt,name=defer,proto3" json:"defer,omitempty"`
-	Resume        []byte                 `protobuf:"bytes,2,opt,name=resume,proto3" json:"resume,omitempty"`
-	Drain         []byte                 `protobuf:"bytes,3,opt,name=drain,proto3" json:"drain,omitempty"`
-	Undrain       []byte                 `protobuf:"bytes,4,opt,name=undrain,proto3" json:"undrain,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Defer   []byte                 `protobuf:"bytes,1,opt,name=defer,proto3" json:"defer,omitempty"`
+	Resume  []byte                 `protobuf:"bytes,2,opt,name=resume,proto3" json:"resume,omitempty"`
+	Drain   []byte                 `protobuf:"bytes,3,opt,name=drain,proto3" json:"drain,omitempty"`
+	Undrain []byte                 `protobuf:"bytes,4,opt,name=undrain,proto3" json:"undrain,omitempty"`
+	// These give and end the turns that hosts have asked for.
+	Grant    []byte `protobuf:"bytes,5,opt,name=grant,proto3" json:"grant,omitempty"`
+	EndGrant []byte `protobuf:"bytes,6,opt,name=end_grant,json=endGrant,proto3" json:"end_grant,omitempty"`
+	// These moved hosts have said that their programs follow their labels.
+	Settle        []byte `protobuf:"bytes,7,opt,name=settle,proto3" json:"settle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeTurns) Reset() {
 	*x = ChangeTurns{}
-	mi := &file_shards_proto_msgTypes[1]
+	mi := &file_shards_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -100,7 +203,7 @@ func (x *ChangeTurns) String() string {
 func (*ChangeTurns) ProtoMessage() {}
 
 func (x *ChangeTurns) ProtoReflect() protoreflect.Message {
-	mi := &file_shards_proto_msgTypes[1]
+	mi := &file_shards_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -113,7 +216,7 @@ func (x *ChangeTurns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeTurns.ProtoReflect.Descriptor instead.
 func (*ChangeTurns) Descriptor() ([]byte, []int) {
-	return file_shards_proto_rawDescGZIP(), []int{1}
+	return file_shards_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ChangeTurns) GetDefer() []byte {
@@ -144,6 +247,27 @@ func (x *ChangeTurns) GetUndrain() []byte {
 	return nil
 }
 
+func (x *ChangeTurns) GetGrant() []byte {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
+}
+
+func (x *ChangeTurns) GetEndGrant() []byte {
+	if x != nil {
+		return x.EndGrant
+	}
+	return nil
+}
+
+func (x *ChangeTurns) GetSettle() []byte {
+	if x != nil {
+		return x.Settle
+	}
+	return nil
+}
+
 // An operator's order to stop a host's programs. Each service does that in its own turn.
 type HostDrain struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -162,7 +286,7 @@ type HostDrain struct {
 
 func (x *HostDrain) Reset() {
 	*x = HostDrain{}
-	mi := &file_shards_proto_msgTypes[2]
+	mi := &file_shards_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -174,7 +298,7 @@ func (x *HostDrain) String() string {
 func (*HostDrain) ProtoMessage() {}
 
 func (x *HostDrain) ProtoReflect() protoreflect.Message {
-	mi := &file_shards_proto_msgTypes[2]
+	mi := &file_shards_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -187,7 +311,7 @@ func (x *HostDrain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostDrain.ProtoReflect.Descriptor instead.
 func (*HostDrain) Descriptor() ([]byte, []int) {
-	return file_shards_proto_rawDescGZIP(), []int{2}
+	return file_shards_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HostDrain) GetBy() string {
@@ -245,7 +369,7 @@ type Advertise struct {
 
 func (x *Advertise) Reset() {
 	*x = Advertise{}
-	mi := &file_shards_proto_msgTypes[3]
+	mi := &file_shards_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -257,7 +381,7 @@ func (x *Advertise) String() string {
 func (*Advertise) ProtoMessage() {}
 
 func (x *Advertise) ProtoReflect() protoreflect.Message {
-	mi := &file_shards_proto_msgTypes[3]
+	mi := &file_shards_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -270,7 +394,7 @@ func (x *Advertise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advertise.ProtoReflect.Descriptor instead.
 func (*Advertise) Descriptor() ([]byte, []int) {
-	return file_shards_proto_rawDescGZIP(), []int{3}
+	return file_shards_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Advertise) GetPath() string {
@@ -298,7 +422,7 @@ type ListEndpointsRequest struct {
 
 func (x *ListEndpointsRequest) Reset() {
 	*x = ListEndpointsRequest{}
-	mi := &file_shards_proto_msgTypes[4]
+	mi := &file_shards_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +434,7 @@ func (x *ListEndpointsRequest) String() string {
 func (*ListEndpointsRequest) ProtoMessage() {}
 
 func (x *ListEndpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shards_proto_msgTypes[4]
+	mi := &file_shards_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +447,7 @@ func (x *ListEndpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEndpointsRequest.ProtoReflect.Descriptor instead.
 func (*ListEndpointsRequest) Descriptor() ([]byte, []int) {
-	return file_shards_proto_rawDescGZIP(), []int{4}
+	return file_shards_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListEndpointsRequest) GetService() string {
@@ -352,7 +476,7 @@ type ListEndpointsResponse struct {
 
 func (x *ListEndpointsResponse) Reset() {
 	*x = ListEndpointsResponse{}
-	mi := &file_shards_proto_msgTypes[5]
+	mi := &file_shards_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +488,7 @@ func (x *ListEndpointsResponse) String() string {
 func (*ListEndpointsResponse) ProtoMessage() {}
 
 func (x *ListEndpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shards_proto_msgTypes[5]
+	mi := &file_shards_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +501,7 @@ func (x *ListEndpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEndpointsResponse.ProtoReflect.Descriptor instead.
 func (*ListEndpointsResponse) Descriptor() ([]byte, []int) {
-	return file_shards_proto_rawDescGZIP(), []int{5}
+	return file_shards_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListEndpointsResponse) GetEndpoints() []*Endpoint {
@@ -417,7 +541,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_shards_proto_msgTypes[6]
+	mi := &file_shards_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +553,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_shards_proto_msgTypes[6]
+	mi := &file_shards_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +566,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_shards_proto_rawDescGZIP(), []int{6}
+	return file_shards_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Endpoint) GetHost() string {
@@ -480,12 +604,22 @@ const file_shards_proto_rawDesc = "" +
 	"\fshards.proto\x12\ffleetwave.v1\"<\n" +
 	"\bDeferral\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12\x1a\n" +
-	"\breleases\x18\x02 \x03(\tR\breleases\"k\n" +
+	"\breleases\x18\x02 \x03(\tR\breleases\"&\n" +
+	"\n" +
+	"AskedTurns\x12\x18\n" +
+	"\agranted\x18\x01 \x01(\fR\agranted\"8\n" +
+	"\n" +
+	"MovedHosts\x12\x14\n" +
+	"\x05label\x18\x01 \x01(\tR\x05label\x12\x14\n" +
+	"\x05hosts\x18\x02 \x01(\fR\x05hosts\"\xb6\x01\n" +
 	"\vChangeTurns\x12\x14\n" +
 	"\x05defer\x18\x01 \x01(\fR\x05defer\x12\x16\n" +
 	"\x06resume\x18\x02 \x01(\fR\x06resume\x12\x14\n" +
 	"\x05drain\x18\x03 \x01(\fR\x05drain\x12\x18\n" +
-	"\aundrain\x18\x04 \x01(\fR\aundrain\"\xc8\x01\n" +
+	"\aundrain\x18\x04 \x01(\fR\aundrain\x12\x14\n" +
+	"\x05grant\x18\x05 \x01(\fR\x05grant\x12\x1b\n" +
+	"\tend_grant\x18\x06 \x01(\fR\bendGrant\x12\x16\n" +
+	"\x06settle\x18\a \x01(\fR\x06settle\"\xc8\x01\n" +
 	"\tHostDrain\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12$\n" +
@@ -524,21 +658,23 @@ func file_shards_proto_rawDescGZIP() []byte {
 	return file_shards_proto_rawDescData
 }
 
-var file_shards_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_shards_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_shards_proto_goTypes = []any{
 	(*Deferral)(nil),              // 0: fleetwave.v1.Deferral
-	(*ChangeTurns)(nil),           // 1: fleetwave.v1.ChangeTurns
-	(*HostDrain)(nil),             // 2: fleetwave.v1.HostDrain
-	(*Advertise)(nil),             // 3: fleetwave.v1.Advertise
-	(*ListEndpointsRequest)(nil),  // 4: fleetwave.v1.ListEndpointsRequest
-	(*ListEndpointsResponse)(nil), // 5: fleetwave.v1.ListEndpointsResponse
-	(*Endpoint)(nil),              // 6: fleetwave.v1.Endpoint
-	nil,                           // 7: fleetwave.v1.Endpoint.LabelsEntry
+	(*AskedTurns)(nil),            // 1: fleetwave.v1.AskedTurns
+	(*MovedHosts)(nil),            // 2: fleetwave.v1.MovedHosts
+	(*ChangeTurns)(nil),           // 3: fleetwave.v1.ChangeTurns
+	(*HostDrain)(nil),             // 4: fleetwave.v1.HostDrain
+	(*Advertise)(nil),             // 5: fleetwave.v1.Advertise
+	(*ListEndpointsRequest)(nil),  // 6: fleetwave.v1.ListEndpointsRequest
+	(*ListEndpointsResponse)(nil), // 7: fleetwave.v1.ListEndpointsResponse
+	(*Endpoint)(nil),              // 8: fleetwave.v1.Endpoint
+	nil,                           // 9: fleetwave.v1.Endpoint.LabelsEntry
 }
 var file_shards_proto_depIdxs = []int32{
-	2, // 0: fleetwave.v1.HostDrain.others:type_name -> fleetwave.v1.HostDrain
-	6, // 1: fleetwave.v1.ListEndpointsResponse.endpoints:type_name -> fleetwave.v1.Endpoint
-	7, // 2: fleetwave.v1.Endpoint.labels:type_name -> fleetwave.v1.Endpoint.LabelsEntry
+	4, // 0: fleetwave.v1.HostDrain.others:type_name -> fleetwave.v1.HostDrain
+	8, // 1: fleetwave.v1.ListEndpointsResponse.endpoints:type_name -> fleetwave.v1.Endpoint
+	9, // 2: fleetwave.v1.Endpoint.labels:type_name -> fleetwave.v1.Endpoint.LabelsEntry
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
@@ -557,7 +693,7 @@ func file_shards_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shards_proto_rawDesc), len(file_shards_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

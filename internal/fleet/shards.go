@@ -103,10 +103,7 @@ func ShardOf(host *api.Node, label string) string {
 }
 
 // Deferred reports whether a host needs a turn before it stops a healthy program.
-func Deferred(g *api.Goal, host *api.Node) bool {
-	hosts, err := DecodeHosts(g.GetDeferral().GetHosts())
-	return err == nil && hosts.Contains(host.GetNumber())
-}
+func Deferred(g *api.Goal, host *api.Node) bool { return Lists(g.GetDeferral().GetHosts(), host) }
 
 func checkBounds(p *api.Policy) error {
 	var problems []error

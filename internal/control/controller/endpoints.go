@@ -20,15 +20,18 @@ type endpointList struct {
 	*api.ListEndpointsResponse
 	groups []rollout.Endpoints
 	hosts  [][]*api.Node // of each group
+	// moved has, by label, the hosts whose programs do not serve yet what that label says.
+	moved map[string]*roaring.Bitmap
 }
 
 func (control) ListEndpoints(ctx context.Context, req *api.ListEndpointsRequest) (*api.ListEndpointsResponse, error) {
 	list, err := read(ctx, readService(req.Service, func(t *term, svc *state.Service) *endpointList {
 		list := &endpointList{groups: t.leader.Endpoints(svc)}
-		list.ListEndpointsResponse = &api.ListEndpointsResponse{Version: versionOf(list.groups, t.state.NewestNodeVersion()), LeaderIsNew: t.leader.IsNew()}
+		list.ListEndpointsResponse = &api.ListEndpointsResponse{Version: versionOf(list.groups, t.state.NewestNodeVersion(), svc.Goal.GetMovedHosts()), LeaderIsNew: t.leader.IsNew()}
 		if list.Version == req.KnownVersion {
 			return list
 		}
+		list.moved = svc.MovedByLabel()
 		for _, group := range list.groups {
 			var hosts []*api.Node
 			for number := range roaring.Values(roaring.Or(group.Healthy, group.Doubtful)) {
@@ -45,6 +48,7 @@ func (control) ListEndpoints(ctx context.Context, req *api.ListEndpointsRequest)
 		for _, host := range hosts {
 			labels := map[string]string{"region": host.Region, "rack": host.Rack}
 			maps.Copy(labels, host.Labels)
+			maps.DeleteFunc(labels, func(label, _ string) bool { return list.moved[label] != nil && list.moved[label].Contains(host.Number) })
 			list.Endpoints = append(list.Endpoints, &api.Endpoint{
 				Host: host.Name, Address: fleet.ClientAddress(list.groups[i].Run, host), Labels: labels, Doubtful: list.groups[i].Doubtful.Contains(host.Number),
 			})
@@ -53,9 +57,9 @@ func (control) ListEndpoints(ctx context.Context, req *api.ListEndpointsRequest)
 	return list.ListEndpointsResponse, nil
 }
 
-func versionOf(groups []rollout.Endpoints, directory uint64) string {
+func versionOf(groups []rollout.Endpoints, directory uint64, moved []byte) string {
 	digest := sha256.New()
-	fmt.Fprintln(digest, directory)
+	fmt.Fprintln(digest, directory, moved)
 	for _, group := range groups {
 		fmt.Fprintln(digest, group.Run.Listen)
 		digest.Write(fleet.EncodeHosts(group.Healthy))

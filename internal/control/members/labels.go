@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/orders"
 	"github.com/fleetwave/fleetwave/internal/control/rejection"
@@ -28,7 +30,7 @@ func (reg Editor) relabel(by string, n *api.Node, change *api.ChangeNodeRequest)
 			return rejection.Invalidf("a host's %s is fixed when it enrols", reserved)
 		}
 	}
-	before := describeLabels(n.Labels)
+	former, before := proto.CloneOf(n), describeLabels(n.Labels)
 	if n.Labels == nil {
 		n.Labels = map[string]string{}
 	}
@@ -43,7 +45,7 @@ func (reg Editor) relabel(by string, n *api.Node, change *api.ChangeNodeRequest)
 	}
 	n.LabelsVersion = reg.Serial() + 1
 	reg.putNode(n)
-	reg.services.Relabelled(n.Number)
+	reg.services.Relabelled(former)
 	reg.Record(by, "changed the labels of %s from {%s} to {%s}%s", n.Name, before, describeLabels(n.Labels), fleet.Suffix(": ", change.Reason))
 	return nil
 }

@@ -48,8 +48,8 @@ type Services interface {
 	// Uncount takes hosts out of the count of every running rollout, and Recount puts them back wherever they have a place.
 	Uncount(hosts *roaring.Bitmap)
 	Recount(hosts *roaring.Bitmap)
-	// Relabelled does whichever of those a host's new labels call for.
-	Relabelled(host uint32)
+	// Relabelled does whichever of those a host's new labels call for. It is given the host as it was.
+	Relabelled(former *api.Node)
 	// ForgetStore removes a store from the holders of every build.
 	ForgetStore(name string)
 	// ReissueGoals has every goal signed and sent anew.

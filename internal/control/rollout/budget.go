@@ -21,13 +21,16 @@ type turnBudget struct {
 	// taken are the hosts for which a turn has been set aside.
 	taken *roaring.Bitmap
 	// counted has the sets in which shards are counted.
-	counted struct{ whole, unavailable, members, steady, switching, unstarted countedSet }
+	counted struct{ whole, unavailable, members, switching, unstarted countedSet }
 }
 
 type labelBudget struct {
 	fleet.LabelBound
 	index  *shardIndex
 	shards []*shardBudget // by number
+	// moved are the hosts that this label has put in a shard which they do not serve yet. steady are the reliable hosts without those.
+	moved  *roaring.Bitmap
+	steady countedSet
 }
 
 type shardBudget struct {
@@ -43,9 +46,13 @@ func (r *replicas) budget(total *api.Amount, bounds []fleet.LabelBound, whole, u
 	b.places, b.taken = fleet.MaySwitch(total, fleet.Count(whole))-fleet.Count(b.unavailable), roaring.New()
 	c := &b.counted
 	c.whole.hosts, c.unavailable.hosts, c.members.hosts = b.whole, b.unavailable, r.counting
-	c.steady.hosts, c.switching.hosts, c.unstarted.hosts = r.reliable, r.switching.hosts, r.unstarted
+	c.switching.hosts, c.unstarted.hosts = r.switching.hosts, r.unstarted
 	for _, bound := range bounds {
-		b.labels = append(b.labels, &labelBudget{LabelBound: bound, index: r.shardsBy(bound.Label)})
+		label := &labelBudget{LabelBound: bound, index: r.shardsBy(bound.Label), moved: roaring.New(), steady: countedSet{hosts: r.reliable}}
+		if moved := r.movedBy[bound.Label]; moved != nil {
+			label.moved, label.steady.hosts = moved, roaring.AndNot(r.reliable, moved)
+		}
+		b.labels = append(b.labels, label)
 	}
 	return b
 }
@@ -65,18 +72,18 @@ func (b *turnBudget) shardOf(host uint32, label *labelBudget) *shardBudget {
 	}
 	s := label.index.ofHost[host]
 	if label.shards[s.number] == nil {
-		label.shards[s.number] = b.tally(s, label.LabelBound)
+		label.shards[s.number] = b.tally(s, label)
 	}
 	return label.shards[s.number]
 }
 
-func (b *turnBudget) tally(s *shard, bound fleet.LabelBound) *shardBudget {
+func (b *turnBudget) tally(s *shard, bound *labelBudget) *shardBudget {
 	budget, members := &shardBudget{name: s.name, places: fleet.MaySwitch(bound.Most, s.countIn(&b.counted.whole))}, s.countIn(&b.counted.members)
 	if keepsNone := bound.Keep == 0 || s.name == "" || members == 0; keepsNone {
 		budget.places -= s.countIn(&b.counted.unavailable)
 		return budget
 	}
-	budget.keep, budget.steady, budget.switching = bound.KeptOf(members), s.countIn(&b.counted.steady), s.countIn(&b.counted.switching)
+	budget.keep, budget.steady, budget.switching = bound.KeptOf(members), s.countIn(&bound.steady), s.countIn(&b.counted.switching)
 	budget.places -= budget.switching
 	if unstarted := s.countIn(&b.counted.unstarted); unstarted > 0 { // An early stage must not wait for replicas that only its success can start.
 		budget.keep = max(0, min(budget.keep, members-unstarted-1))
@@ -84,26 +91,40 @@ func (b *turnBudget) tally(s *shard, bound fleet.LabelBound) *shardBudget {
 	return budget
 }
 
-// spareWithout is how many more steady replicas than it must keep a shard would have without a host.
-func (b *turnBudget) spareWithout(host uint32, s *shardBudget) int {
-	switch {
-	case s.keep == 0:
+// vouches reports whether a host counts towards what its shard must keep.
+func (b *turnBudget) vouches(host uint32, label *labelBudget) bool {
+	return b.reliable.Contains(host) && !label.moved.Contains(host)
+}
+
+// keptBeside is how many replicas of its shard must be steady for a host to go down. A shard loses nothing with a host that does not serve it.
+func (b *turnBudget) keptBeside(host uint32, label *labelBudget) int {
+	if label.moved.Contains(host) {
 		return 0
-	case b.reliable.Contains(host):
-		return s.steady - 1 - s.keep
 	}
-	return s.steady - s.keep
+	return b.shardOf(host, label).keep
+}
+
+// spareWithout is how many more steady replicas than it must keep a shard would have without a host.
+func (b *turnBudget) spareWithout(host uint32, label *labelBudget) int {
+	switch s := b.shardOf(host, label); {
+	case b.keptBeside(host, label) == 0:
+		return 0
+	case b.vouches(host, label):
+		return s.steady - 1 - s.keep
+	default:
+		return s.steady - s.keep
+	}
 }
 
 // canSpare reports whether each of a host's shards keeps enough replicas if the host goes down now.
 func (b *turnBudget) canSpare(host uint32) bool {
-	return !slices.ContainsFunc(b.labels, func(label *labelBudget) bool { return b.spareWithout(host, b.shardOf(host, label)) < 0 })
+	return !slices.ContainsFunc(b.labels, func(label *labelBudget) bool { return b.spareWithout(host, label) < 0 })
 }
 
 // neededBy returns a shard that cannot spare a host even once its other replicas have had their turns, or is empty.
 func (b *turnBudget) neededBy(host uint32) string {
 	for _, label := range b.labels {
-		if s := b.shardOf(host, label); b.spareWithout(host, s)+s.switching < 0 {
+		if s := b.shardOf(host, label); b.spareWithout(host, label)+s.switching < 0 {
 			return s.name
 		}
 	}
@@ -134,7 +155,7 @@ func (b *turnBudget) take(host uint32) bool {
 		s := b.shardOf(host, label)
 		s.places--
 		s.switching++
-		if b.reliable.Contains(host) {
+		if b.vouches(host, label) {
 			s.steady--
 		}
 	}

@@ -88,16 +88,15 @@ func (t *Term) fitPrograms(svc *state.Service, chosen, candidates *roaring.Bitma
 	for _, program := range t.programsSharingTurns(svc) {
 		r := t.Tracker(program.Name()).replicas
 		r.look(program)
-		restarting := roaring.FastOr(t.restartsInTurn(program), t.promisedToOthers(program, svc), r.inTurn(program))
-		restarting.And(roaring.AndNot(r.members, r.switching.hosts))
+		restarting := r.takenByData(program, svc)
 		if t.Now() < max(r.quietUntil, t.Tracker(program.Name()).restarts.quietUntil) {
 			// A host whose turn has just been taken back looks steady, and may have used it.
 			candidates = roaring.AndNot(candidates, roaring.And(r.members, r.healthy))
 		}
-		if program == svc && roaring.AndNot(restarting, r.inTurn(program)).IsEmpty() {
+		if program == svc && restarting.IsEmpty() {
 			continue // No data is in the way of what it has chosen.
 		}
-		restarting.Or(roaring.And(chosen, roaring.AndNot(r.members, r.switching.hosts)))
+		restarting.Or(roaring.And(roaring.Or(chosen, r.inTurn()), roaring.AndNot(r.members, r.switching.hosts)))
 		budget := budgetOf(r, program)
 		budget.countAsSwitching(roaring.Or(restarting, roaring.AndNot(r.rejoining.hosts, r.switching.hosts)))
 		mayBeUp := roaring.FastOr(r.healthy, t.unchecked(program), t.Tracker(svc.Name()).replicas.healthy)
@@ -109,7 +108,9 @@ func (t *Term) fitPrograms(svc *state.Service, chosen, candidates *roaring.Bitma
 				return true // The track too has seen that it is down, and so defers it in case it comes up first.
 			case !r.healthy.Contains(host) || restarting.Contains(host) || r.switching.hosts.Contains(host):
 				// It needs no place. But the one that it has may be from a hurried rollback, or for a change that stops nothing.
-				return budget.keepsEnoughBeside(host)
+				// New data can wait until such a rollback has let the bounds hold again. Any other turn may be what that host is waiting for.
+				isNewData := program.Name() != svc.Name() && !track.TakingTurnsBack(svc.Turns)
+				return budget.keepsEnoughBeside(host) && !(isNewData && r.healthy.Contains(host) && budget.isOverdrawnAt(host))
 			}
 			return admits(budget, host)
 		})
@@ -149,15 +150,10 @@ func (t *Term) restartsInTurn(program *state.Service) *roaring.Bitmap {
 		}
 		r.look(data)
 		known.quietUntil = max(known.quietUntil, r.quietUntil)
-		known.hosts.Or(roaring.AndNot(r.inTurn(data), data.Drained()))
+		cannotUseIt := roaring.Or(data.Drained(), t.Reports.Hosts(data.Name(), api.Fact_KIND_STANDS_ASIDE, ""))
+		known.hosts.Or(roaring.AndNot(r.inTurn(), cannotUseIt))
 	}
 	return known.hosts
-}
-
-// inTurn returns the hosts that have yet to finish a turn. One that was down when it got that may have come up since, and be about to stop.
-func (r *replicas) inTurn(svc *state.Service) *roaring.Bitmap {
-	admitted := roaring.And(fleet.Hosts(svc.Turns.GetAdmitted()), r.Reports.Present())
-	return roaring.Or(r.switching.hosts, roaring.AndNot(admitted, roaring.Or(r.steady, r.ended)))
 }
 
 // promisedToOthers returns the hosts that other tracks are about to give turns, or have just given them.
@@ -190,7 +186,7 @@ func (b *turnBudget) countAsSwitching(hosts *roaring.Bitmap) {
 			if s.switching++; !isCounted || s.keep > 0 {
 				s.places--
 			}
-			if b.reliable.Contains(host) && s.keep > 0 {
+			if b.vouches(host, label) && s.keep > 0 {
 				s.steady--
 			}
 		}
@@ -199,7 +195,14 @@ func (b *turnBudget) countAsSwitching(hosts *roaring.Bitmap) {
 
 // keepsEnoughBeside is canSpare for a host that is counted as switching already.
 func (b *turnBudget) keepsEnoughBeside(host uint32) bool {
-	return !slices.ContainsFunc(b.labels, func(label *labelBudget) bool { return b.shardOf(host, label).steady < b.shardOf(host, label).keep })
+	return !slices.ContainsFunc(b.labels, func(label *labelBudget) bool {
+		return b.shardOf(host, label).steady < b.keptBeside(host, label)
+	})
+}
+
+// isOverdrawnAt reports whether more hosts are unavailable than the bounds allow, in all or in a shard of one host.
+func (b *turnBudget) isOverdrawnAt(host uint32) bool {
+	return b.places < 0 || slices.ContainsFunc(b.labels, func(label *labelBudget) bool { return b.shardOf(host, label).places < 0 })
 }
 
 // neededByReaders returns those of some hosts with turns for data that a reader's shard could not spare any more.
@@ -218,13 +221,4 @@ func (t *Term) neededByReaders(svc *state.Service, hosts *roaring.Bitmap) *roari
 		needed.Or(floors.needed(roaring.FastAnd(hosts, r.members, r.healthy)))
 	}
 	return needed
-}
-
-// stillReading returns the hosts that need a data service until its readers have had their turns to drain.
-func (t *Term) stillReading(svc *state.Service) *roaring.Bitmap {
-	hosts := roaring.New()
-	for _, reader := range t.State.Readers(svc) {
-		hosts.Or(roaring.And(roaring.AndNot(reader.Members(), reader.Drained()), t.Reports.HostsWithAny(reader.Name(), api.Fact_KIND_SERVES)))
-	}
-	return hosts
 }

@@ -25,7 +25,7 @@ type deferrals struct {
 
 // turnChanges is an api.ChangeTurns that is being decided. Any of its sets may be nil.
 type turnChanges struct {
-	deferred, resumed, drained, undrained *roaring.Bitmap
+	deferred, resumed, drained, undrained, granted, grantsEnded, settled *roaring.Bitmap
 	// needed are due for a turn, and get none for their shards' sake.
 	needed *roaring.Bitmap
 	// stranded would get none in a new rollout either, until other replicas return.
@@ -52,7 +52,10 @@ func (d *deferrals) decide(svc *state.Service) *api.Command {
 		changes = true
 		return fleet.EncodeHosts(hosts)
 	}
-	change := &api.ChangeTurns{Defer: encode(c.deferred), Resume: encode(c.resumed), Drain: encode(c.drained), Undrain: encode(c.undrained)}
+	change := &api.ChangeTurns{
+		Defer: encode(c.deferred), Resume: encode(c.resumed), Drain: encode(c.drained), Undrain: encode(c.undrained),
+		Grant: encode(c.granted), EndGrant: encode(c.grantsEnded), Settle: encode(c.settled),
+	}
 	if !changes {
 		return nil
 	}
@@ -65,12 +68,26 @@ func (d *deferrals) changes(svc *state.Service) turnChanges {
 			return turnChanges{atRisk: d.mayHaveInheritedRisk(svc)}
 		}
 		c := d.takeBack(svc)
-		if c.deferred.IsEmpty() && c.undrained.IsEmpty() && !track.TakingTurnsBack(svc.Turns) {
-			c = d.giveTurns(svc)
+		if c.deferred.IsEmpty() && c.undrained.IsEmpty() {
+			c = d.nextTurns(svc)
 		}
-		c.stranded = d.findStranded(svc)
+		c.stranded, c.settled = d.findStranded(svc), d.settled(svc)
 		return c
 	})
+}
+
+// nextTurns answers the hosts that have asked for turns and, if that changes nothing, goes on to the others.
+func (d *deferrals) nextTurns(svc *state.Service) turnChanges {
+	answers := d.answerRequests(svc)
+	changesGrants := answers.due && !(answers.granted.IsEmpty() && answers.grantsEnded.IsEmpty())
+	if changesGrants || track.TakingTurnsBack(svc.Turns) {
+		return answers
+	}
+	c := d.giveTurns(svc)
+	if c.due = c.due || answers.due; answers.needed != nil {
+		c.needed.Or(answers.needed)
+	}
+	return c
 }
 
 // mayHaveInheritedRisk reports whether an earlier leader has given a turn to a host whose other replicas have yet to report to this one.
@@ -97,6 +114,9 @@ func (d *deferrals) withholds(svc *state.Service, want *api.Activation) bool {
 func (d *deferrals) takeBack(svc *state.Service) turnChanges {
 	drained := fleet.Hosts(svc.DrainedHosts)
 	c := turnChanges{deferred: roaring.New(), undrained: roaring.AndNot(drained, d.State.OrderedToDrain())}
+	if fleet.IsDataService(svc.Spec.Run) && !drained.IsEmpty() {
+		c.undrained.Or(roaring.And(drained, d.withUndrainedReader(svc)))
+	}
 	if !fleet.KeepsReplicas(svc.TurnPolicy()) {
 		return c
 	}
@@ -107,7 +127,9 @@ func (d *deferrals) takeBack(svc *state.Service) turnChanges {
 		bounds = boundsBack(svc, keptInAHurry)
 		mayWait.Or(roaring.And(fleet.Hosts(svc.Turns.Admitted), d.healthyOn(svc, svc.Turns.Leaving...)))
 	}
-	mayWait.Or(roaring.And(drained, d.healthy))
+	if mayWait.AndNot(roaring.Or(drained, svc.Granted())); !fleet.IsDataService(svc.Spec.Run) { // Data is drained only after its readers.
+		mayWait.Or(roaring.And(drained, d.healthy))
+	}
 	mayWait.And(roaring.AndNot(d.members, roaring.Or(d.steady, d.onGoal)))
 
 	d.witnesses.unusedTurns.Or(roaring.AndNot(mayWait, d.behind))
@@ -155,7 +177,7 @@ func (d *deferrals) giveTurns(svc *state.Service) turnChanges {
 	toDrain.Remove(svc.PermittedRun().GetHostNumber()) // A single run is left to finish.
 	// A host that is down needs no turn to start its release, and stays deferred in case it comes up on another.
 	late := roaring.FastAnd(deferred, d.healthy, d.holding)
-	late.AndNot(roaring.FastOr(d.onGoal, toDrain, d.heldBehind(svc)))
+	late.AndNot(roaring.FastOr(d.onGoal, toDrain, d.heldBehind(svc), svc.Granted()))
 	// The others stand in for canaries, or have left the service.
 	outside := roaring.AndNot(deferred, d.members)
 	borrowed := roaring.FastAnd(outside, svc.Members(), d.healthy)
@@ -165,7 +187,7 @@ func (d *deferrals) giveTurns(svc *state.Service) turnChanges {
 	}
 
 	budget := d.idleBudget(svc)
-	c := turnChanges{drained: d.withinProgramsBounds(svc, d.chooseDrains(svc, roaring.AndNot(toDrain, d.stillReading(svc)), budget)), resumed: roaring.New()}
+	c := turnChanges{drained: d.chooseDrains(svc, toDrain, budget), resumed: roaring.New()}
 	if c.drained.IsEmpty() && budget.taken.IsEmpty() {
 		c.resumed = d.withinProgramsBounds(svc, budget.choose(d.programsHaveRoomFor(svc, late)))
 	}
@@ -180,13 +202,6 @@ func (d *deferrals) giveTurns(svc *state.Service) turnChanges {
 		d.tidyAt = d.Now() + tidyEvery
 	}
 	return c
-}
-
-// idleBudget is the budget for the turns of hosts in any stage.
-func (r *replicas) idleBudget(svc *state.Service) *turnBudget {
-	policy, down := svc.TurnPolicy(), roaring.AndNot(roaring.And(svc.Counted(), r.Reports.Present()), r.healthy)
-	down.AndNot(r.unstarted)
-	return r.budget(policy.MaxUnavailable, fleet.LabelBounds(policy), r.members, down)
 }
 
 // findStranded looks only at the shards that lack a replica.

@@ -12,6 +12,8 @@ import (
 func (r *replicas) chooseDrains(svc *state.Service, ordered *roaring.Bitmap, budget *turnBudget) *roaring.Bitmap {
 	if ordered.IsEmpty() {
 		return roaring.New()
+	} else if fleet.IsDataService(svc.Spec.Run) { // It stops no program, and so needs no turn.
+		return roaring.AndNot(ordered, r.stillReading(svc))
 	}
 	if !fleet.BoundsUnavailable(svc.TurnPolicy()) { // One goes at a time, however many others are down.
 		budget.places = 1 - int(roaring.And(svc.Drained(), r.Reports.Present()).AndCardinality(roaring.AndNot(r.members, r.stopped)))
@@ -19,8 +21,27 @@ func (r *replicas) chooseDrains(svc *state.Service, ordered *roaring.Bitmap, bud
 	// A host that says nothing of its program, or cannot check it, may well be serving.
 	serving := roaring.Or(r.healthy, r.Reports.HostsWithAny(svc.Name(), api.Fact_KIND_UNCHECKED))
 	down := roaring.AndNot(ordered, serving)
-	chosen := roaring.Or(roaring.And(down, r.ended), budget.spared(roaring.AndNot(down, r.ended)))
-	return roaring.Or(chosen, budget.choose(roaring.And(ordered, serving)))
+	hopeless := roaring.AndNot(r.ended, r.failing) // One that has only crashed again is about to be back, and its shard may need it.
+	chosen := roaring.Or(roaring.And(down, hopeless), budget.spared(roaring.AndNot(down, hopeless)))
+	return r.withinProgramsBounds(svc, roaring.Or(chosen, budget.choose(roaring.And(ordered, serving))))
+}
+
+// withUndrainedReader returns the hosts on which some reader of a data service has not had its turn to drain, whether or not it is up.
+func (t *Term) withUndrainedReader(data *state.Service) *roaring.Bitmap {
+	hosts := roaring.New()
+	for _, reader := range t.State.Readers(data) {
+		hosts.Or(roaring.AndNot(reader.Members(), reader.Drained()))
+	}
+	return hosts
+}
+
+// stillReading returns those hosts, and the ones on which a reader has had its turn and may yet have it taken back.
+func (t *Term) stillReading(data *state.Service) *roaring.Bitmap {
+	hosts := t.withUndrainedReader(data)
+	for _, reader := range t.State.Readers(data) {
+		hosts.Or(t.Reports.HostsWithAny(reader.Name(), api.Fact_KIND_SERVES))
+	}
+	return hosts
 }
 
 func (r *replicas) noteDrained(drained, stopped *roaring.Bitmap) {

@@ -29,6 +29,10 @@ type replicas struct {
 	// switching are the hosts that a turn has taken down, or is about to. unconfirmed are all those that may have a turn left to use.
 	switching   stopwatch
 	unconfirmed *roaring.Bitmap
+	// admitted have yet to finish their turns in a wave or a rollback. resumed were deferred, and have yet to finish the turns that they then got.
+	admitted, resumed *roaring.Bitmap
+	// movedBy has, by label, the hosts that do not serve the shard which that label names.
+	movedBy map[string]*roaring.Bitmap
 	// drained is the last look's. yetToStop are those that have had their turn from this leader, and have not said that they run nothing.
 	drained, yetToStop *roaring.Bitmap
 	// rejoining have been ready for less than fleet.RejoinTime, so a balancer may have yet to send them clients.
@@ -66,6 +70,7 @@ func (cached *perLook[T]) get(r *replicas, decide func() T) T {
 
 func (r *replicas) hasTurns(svc *state.Service) bool {
 	onRecord := svc.Turns != nil || svc.TryoutsTakeTurns() || svc.DeferredHosts != nil || svc.DrainedHosts != nil
+	onRecord = onRecord || svc.GrantedHosts != nil || svc.MovedHosts != nil
 	return onRecord || fleet.BoundsSwitching(svc.TurnPolicy()) || !svc.ToDrain().IsEmpty()
 }
 
@@ -98,12 +103,16 @@ func (r *replicas) look(svc *state.Service) {
 	var switching *roaring.Bitmap
 	switch {
 	case r.goal == nil:
-		switching, r.unconfirmed = fleet.Hosts(svc.Turns.GetAdmitted()), now.members.Clone()
+		switching, r.unconfirmed = roaring.Or(fleet.Hosts(svc.Turns.GetAdmitted()), svc.Granted()), now.members.Clone()
+		r.admitted, r.resumed = roaring.New(), roaring.New()
 		r.standing, r.rejoining = now, stopwatch{hosts: roaring.New()}
 		r.witnesses, r.drained, r.yetToStop = newWitnesses(), svc.Drained(), roaring.New()
 	case r.goal != svc.Goal:
 		switching = roaring.Or(r.switching.hosts, r.standingUnder(svc, r.goal).steady)
+		switching.Or(roaring.AndNot(svc.Granted(), fleet.Hosts(r.goal.GetAskedTurns().GetGranted())))
 		r.unconfirmed.Or(roaring.Or(r.steady, switching))
+		r.resumed.Or(fleet.Hosts(r.goal.GetDeferral().GetHosts()))
+		r.resumed.AndNot(roaring.FastOr(svc.Deferred(), fleet.Hosts(svc.Turns.GetAdmitted()), fleet.Hosts(svc.Turns.GetWaiting())))
 	default:
 		switching = r.switching.hosts.Clone()
 	}
@@ -122,10 +131,19 @@ func (r *replicas) look(svc *state.Service) {
 	if r.goal != nil && r.HadTimeForReports() && fleet.KeepsReplicas(svc.TurnPolicy()) { // One that has failed before still gets the time for a start.
 		over.AndNot(roaring.AndNot(now.failing, r.switching.joinedBy(now.failing, r.Now()-switchTime(svc.Spec.Run, 1))))
 	}
+	if granted := svc.Granted(); !granted.IsEmpty() { // So does one that has given up on the release which it is about to try again.
+		if r.goal != nil {
+			granted.AndNot(r.switching.joinedBy(roaring.AndNot(granted, now.healthy), r.Now()-switchTime(svc.Spec.Run, 1)))
+		}
+		over.AndNot(granted)
+	}
 	switching.And(roaring.AndNot(now.members, over))
+	r.resumed.And(roaring.AndNot(now.members, over))
 	r.switching.update(r.Now(), switching)
 	r.switching.update(r.Now(), roaring.AndNot(switching, r.lapsedTurns(svc)))
 
+	r.movedBy = svc.MovedByLabel()
+	r.noteAdmitted(svc, now)
 	r.noteDrained(svc.Drained(), now.stopped)
 	r.standing, r.goal, r.changed = now, svc.Goal, svc.ChangedIndex
 	r.looks, r.nextLook = r.looks+1, r.Now()+r.gap()/looksPerGap

@@ -26,6 +26,8 @@ type standing struct {
 	stopped *roaring.Bitmap
 	// failing are those of them that only keep failing, and may yet come up.
 	failing *roaring.Bitmap
+	// asking have asked for a turn, and have not been granted one.
+	asking *roaring.Bitmap
 	// unstarted are in stages that have had no release yet.
 	unstarted *roaring.Bitmap
 }
@@ -38,6 +40,8 @@ func (r *replicas) standingUnder(svc *state.Service, goal *api.Goal) standing {
 		holding: roaring.New(), ended: r.Reports.Hosts(svc.Name(), api.Fact_KIND_BLOCKED, "").Clone(),
 		steady: roaring.New(), onGood: roaring.New(), failing: roaring.New(),
 	}
+	granted := fleet.Hosts(goal.GetAskedTurns().GetGranted())
+	s.asking = roaring.AndNot(r.Reports.Hosts(svc.Name(), api.Fact_KIND_ASKS_FOR_TURN, ""), granted)
 	for _, share := range fleet.Partition(goal) {
 		followers := share.Followers(s.members)
 		saying := func(kind api.Fact_Kind, subject string) *roaring.Bitmap {
@@ -63,7 +67,8 @@ func (r *replicas) standingUnder(svc *state.Service, goal *api.Goal) standing {
 		if gaveUp := saying(api.Fact_KIND_GAVE_UP, rollout); fleet.HasCandidate(goal, share.Assignment) {
 			s.steady.Or(roaring.And(gaveUp, r.healthyOn(svc, share.Fallback.GetId())))
 			s.ended.Or(roaring.And(gaveUp, roaring.Or(saying(api.Fact_KIND_FALLBACK_FAILS, rollout), saying(api.Fact_KIND_CANNOT_TELL, rollout))))
-		} else { // A host tries a good release again by itself, so its fallback cannot be relied on.
+		} else { // A host tries a good release again by itself, so its fallback can be relied on only once it has asked for a turn for that.
+			s.steady.Or(roaring.FastAnd(gaveUp, s.asking, s.healthy))
 			s.ended.Or(gaveUp)
 			s.failing.Or(roaring.AndNot(saying(api.Fact_KIND_KEEPS_FAILING, rollout), s.healthy))
 			s.behind.Or(roaring.Or(gaveUp, roaring.AndNot(followers, s.holding)))
@@ -75,6 +80,8 @@ func (r *replicas) standingUnder(svc *state.Service, goal *api.Goal) standing {
 		s.steady.Or(roaring.And(fleet.Hosts(deferral.Hosts), roaring.Or(s.onGood, r.healthyOn(svc, deferral.Releases...))))
 	}
 	s.steady.And(roaring.AndNot(s.members, r.Reports.Hosts(svc.Name(), api.Fact_KIND_STOPPING, "")))
+	s.steady.AndNot(granted)
+	s.asking.And(s.members)
 	s.ended.Or(s.stopped)
 	s.failing.AndNot(s.ended)
 	s.ended.Or(s.failing)

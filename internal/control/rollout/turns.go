@@ -9,9 +9,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// This file decides whose turn it is to switch in a wave, in a service with bounds. Under a bound that keeps
-// no replica, a host is unavailable from when it is given its turn until it reports that it is healthy again, so one that falls silent
-// meanwhile keeps its place. So is a host that is down for any other reason.
+// This file decides whose turn it is to switch in a wave, in a service with bounds.
 
 // A turnChoice has the hosts that get their turns now, and those that their shards cannot spare. A replica that is chosen while it
 // is down is deferred too: if its old program comes back first, to stop that takes a turn.
@@ -19,12 +17,6 @@ type turnChoice struct {
 	chosen, needed, deferred *roaring.Bitmap
 	// awaitsOthers means that only the turns of a program's other changes are in the way.
 	awaitsOthers bool
-}
-
-// budgetOfTurns is the budget for the stages in which hosts take turns.
-func (t *Term) budgetOfTurns(svc *state.Service, total *api.Amount, bounds []fleet.LabelBound, unavailable *roaring.Bitmap) *turnBudget {
-	whole := roaring.AndNot(t.stagesTakingTurns(svc), svc.Main().Canaries())
-	return t.Tracker(svc.Name()).replicas.budget(total, bounds, whole, roaring.Or(unavailable, t.downOnOtherTracks(svc)))
 }
 
 // first returns up to n hosts of a set.
@@ -80,27 +72,26 @@ func (p *progress) nextTurn() (Decision, bool) {
 		return Decision{}, false
 	}
 
-	switching := roaring.And(fleet.Hosts(p.svc.Turns.Admitted), roaring.Or(p.counted, p.Reports.Present()))
 	replicas := p.Tracker(p.Service).replicas
-	switching.And(roaring.AndNot(p.svc.Members(), roaring.Or(p.svc.Drained(), replicas.steady)))
-	switching.Or(p.down())
+	switching := replicas.unavailable(p.svc, p.counted)
 	choice := p.turns.get(replicas, func() turnChoice {
-		budget := p.budgetOfTurns(p.svc, p.Policy.MaxUnavailable, fleet.LabelBounds(p.Policy), switching)
+		policy := p.svc.TurnPolicy()
+		budget := p.budgetOfTurns(p.svc, policy.MaxUnavailable, fleet.LabelBounds(policy), switching)
 		c := turnChoice{chosen: roaring.New(), needed: budget.needed(roaring.And(p.waiting, replicas.healthy))}
 		if replicas.tooSoon(p.svc) {
 			return c
 		}
 		// A host that is down already has nothing to lose. One that only cannot check its program needs a turn, and gets the first.
-		down := roaring.And(candidates, switching)
+		down := roaring.AndNot(candidates, p.Reports.HostsWithAny(p.Service, api.Fact_KIND_HEALTHY))
 		unchecked := roaring.And(down, p.unchecked(p.svc))
-		c.chosen = p.budgetOfTurns(p.svc, p.Policy.MaxUnavailable, fleet.LabelBounds(p.Policy), roaring.AndNot(switching, unchecked)).choose(unchecked)
+		c.chosen = p.budgetOfTurns(p.svc, policy.MaxUnavailable, fleet.LabelBounds(policy), roaring.AndNot(switching, unchecked)).choose(unchecked)
 		if c.chosen.IsEmpty() {
-			due := roaring.AndNot(candidates, switching)
+			due := roaring.AndNot(candidates, down)
 			fitting := p.programsHaveRoomFor(p.svc, due)
 			c.chosen, c.awaitsOthers = budget.choose(fitting), switching.IsEmpty() && fitting.IsEmpty() && !due.IsEmpty()
 		}
 		c.chosen.Or(roaring.AndNot(down, unchecked))
-		if c.deferred = roaring.New(); fleet.KeepsReplicas(p.Policy) {
+		if c.deferred = roaring.New(); fleet.KeepsReplicas(policy) {
 			c.deferred = roaring.AndNot(c.chosen, roaring.Or(replicas.healthy, unchecked))
 			c.deferred.Or(roaring.AndNot(down, unchecked))
 		}

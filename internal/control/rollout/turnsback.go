@@ -27,16 +27,15 @@ func (t *Term) NextTurnBack(svc *state.Service) Decision {
 	for _, release := range turns.Leaving {
 		lingering.Or(roaring.And(waiting, t.Reports.Hosts(svc.Name(), api.Fact_KIND_HEALTHY, release)))
 	}
-	switching := roaring.Or(roaring.And(admitted, svc.CountedOrPinned()), roaring.And(roaring.Or(admitted, waiting), t.Reports.Present()))
 	live := t.trackerOf(svc)
-	switching.And(roaring.AndNot(svc.Members(), roaring.Or(svc.Drained(), live.replicas.steady)))
-	switching.AndNot(roaring.Or(lingering, t.reportedOfStable(svc, api.Fact_KIND_HEALTHY, (*api.Release).GetId)))
+	switching := live.replicas.unavailable(svc, roaring.And(svc.CountedOrPinned(), t.stagesTakingTurns(svc)))
 
 	// The turns end with the last host's switch, so that the next rollout does not add to it. They do not wait for a host that
-	// cannot run the stable release, since the next rollout may be what mends it.
-	broken := t.reportedOfStable(svc, api.Fact_KIND_KEEPS_FAILING, (*api.Release).GetRollout)
-	switching.AndNot(broken)
-	finished := lingering.IsEmpty() && !switching.Intersects(t.Reports.Present()) && t.allAccountedFor(waiting)
+	// cannot run the stable release, since the next rollout may be what mends it. But until then such a host uses up the bound.
+	onTheirWay := roaring.FastAnd(switching, roaring.Or(admitted, waiting), t.Reports.Present())
+	onTheirWay.AndNot(t.reportedOfStable(svc, api.Fact_KIND_HEALTHY, (*api.Release).GetId))
+	onTheirWay.AndNot(t.reportedOfStable(svc, api.Fact_KIND_KEEPS_FAILING, (*api.Release).GetRollout))
+	finished := lingering.IsEmpty() && onTheirWay.IsEmpty() && t.allAccountedFor(waiting)
 	// Silent hosts go back at once if they return after the turns, so those go on while that could take a shard below min_healthy.
 	spared := func() bool {
 		silent := roaring.AndNot(roaring.And(waiting, svc.Members()), t.Reports.Present())

@@ -100,6 +100,9 @@ func (r *replicas) witnessesOf(svc *state.Service, hosts *roaring.Bitmap) *roari
 		for s := range r.shardsBy(bound.Label).shardsOf(hosts) {
 			wanted := bound.Keep + spareWitnesses
 			for host := range s.among(others) {
+				if moved := r.movedBy[bound.Label]; moved != nil && moved.Contains(host) {
+					continue
+				}
 				witnesses.Add(host)
 				if wanted--; wanted == 0 {
 					break
@@ -126,11 +129,11 @@ func (b *turnBudget) witnessed(hosts *roaring.Bitmap) *roaring.Bitmap {
 	}
 	w, answers := &b.witnesses, map[question]bool{}
 	staying := roaring.AndNot(b.reliable, roaring.Or(b.taken, hosts))
-	hasEnough := func(s *shard, call *witnessCall, keep int) bool {
+	hasEnough := func(label *labelBudget, s *shard, call *witnessCall, keep int) bool {
 		enough, known := answers[question{s, call}]
 		if !known {
 			for host := range s.among(call.asked) {
-				if keep > 0 && staying.Contains(host) && call.hasProofOf(host) {
+				if keep > 0 && staying.Contains(host) && !label.moved.Contains(host) && call.hasProofOf(host) {
 					keep--
 				}
 			}
@@ -141,13 +144,13 @@ func (b *turnBudget) witnessed(hosts *roaring.Bitmap) *roaring.Bitmap {
 	}
 	return filter(hosts, func(host uint32) bool {
 		for _, label := range b.labels {
-			keep := b.shardOf(host, label).keep
+			keep := b.keptBeside(host, label)
 			if keep == 0 {
 				continue
 			}
 			w.dueTurns.Add(host)
 			proves := func(call *witnessCall) bool {
-				return call.turns.Contains(host) && hasEnough(label.index.ofHost[host], call, keep)
+				return call.turns.Contains(host) && hasEnough(label, label.index.ofHost[host], call, keep)
 			}
 			if !slices.ContainsFunc(w.calls, proves) {
 				return false

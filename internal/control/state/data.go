@@ -168,11 +168,16 @@ func (s *State) Readers(data *Service) (readers []*Service) {
 		if reader == nil || reader.Deleted || !reader.Members().Intersects(data.Members()) {
 			continue
 		}
-		if slices.ContainsFunc(reader.runsInUse(), func(run *api.Run) bool { return len(fleet.ReadsOf(run, data.Spec)) > 0 }) {
+		if reader.Reads(data) {
 			readers = append(readers, reader)
 		}
 	}
 	return readers
+}
+
+// Reads reports whether any settings with which the service runs, or may come to, name a data service.
+func (svc *Service) Reads(data *Service) bool {
+	return slices.ContainsFunc(svc.runsInUse(), func(run *api.Run) bool { return len(fleet.ReadsOf(run, data.Spec)) > 0 })
 }
 
 // runsInUse returns the settings with which some host runs the service, or may come to.

@@ -74,8 +74,10 @@ func (s nodeEffects) Recount(hosts *roaring.Bitmap) {
 	s.changeEach(func(svc *Service) bool { return svc.editTrack().Recount(hosts) })
 }
 
-func (s nodeEffects) Relabelled(number uint32) {
+func (s nodeEffects) Relabelled(former *api.Node) {
+	number := former.Number
 	host := roaring.BitmapOf(number)
+	s.changeEach(func(svc *Service) bool { return svc.followLabels(former, s.Host(number)) })
 	s.changeEach(func(svc *Service) bool {
 		inTryouts := len(svc.Tryouts) > 0 && !svc.Members().Contains(number) && svc.editTrack().UncountInTryouts(host)
 		return svc.Running() != nil && !svc.Countable().Contains(number) && svc.editTrack().Uncount(host) || inTryouts

@@ -144,7 +144,7 @@ func (tr Editor) Follow(record *api.ServiceRecord, newSpec bool) {
 func (tr Editor) Clear() {
 	tr.DropReleases(func(*api.Release) bool { return true })
 	tr.editBranch().Clear()
-	tr.DeferredHosts, tr.DrainedHosts = nil, nil
+	tr.DeferredHosts, tr.DrainedHosts, tr.GrantedHosts, tr.MovedHosts = nil, nil, nil, nil
 	tr.Restart = nil
 	tr.DueRollback, tr.Lingering = nil, nil
 	tr.Changes, tr.Recalls, tr.Turns, tr.EarlyWaves, tr.Pins = nil, nil, nil, nil, nil

@@ -40,10 +40,5 @@ func (tr *Track) policyForRollout() *api.Policy {
 	return policy
 }
 
-// Bounds returns the policy whose bounds hold between rollouts. Data may have got its readers since its last rollout, or lost that in a restore.
-func (tr *Track) Bounds() *api.Policy {
-	if last := tr.Latest().GetPolicy(); fleet.IsDataService(tr.Spec.GetRun()) && fleet.KeepsReplicas(last) {
-		return last
-	}
-	return tr.policyForRollout()
-}
+// Bounds returns the policy whose bounds hold between rollouts.
+func (tr *Track) Bounds() *api.Policy { return tr.policyForRollout() }

@@ -29,9 +29,10 @@ func CheckShardKeys(spec *api.Service, version uint32) error {
 // Deferred returns the hosts that need a turn before they stop a healthy program.
 func (tr *Track) Deferred() *roaring.Bitmap { return fleet.Hosts(tr.Main().DeferredHosts) }
 
-// TurnPolicy returns the policy whose bounds are in force.
+// TurnPolicy returns the policy whose bounds are in force. A program's rollout keeps those that it began with. Data always goes by its
+// readers' present ones.
 func (tr *Track) TurnPolicy() *api.Policy {
-	if running := tr.Running().GetPolicy(); fleet.BoundsSwitching(running) {
+	if running := tr.Running().GetPolicy(); fleet.BoundsSwitching(running) && !fleet.IsDataService(tr.Spec.GetRun()) {
 		return running
 	}
 	return tr.Bounds()
@@ -157,7 +158,8 @@ func (tr Editor) deferBorrowed() {
 
 // changeTurns gives and takes back the turns that are no part of a wave.
 func (tr Editor) changeTurns(change *api.ChangeTurns) error {
-	sets, err := fleet.DecodeHostSets(change.GetDefer(), change.GetResume(), change.GetDrain(), change.GetUndrain())
+	sets, err := fleet.DecodeHostSets(change.GetDefer(), change.GetResume(), change.GetDrain(), change.GetUndrain(),
+		change.GetGrant(), change.GetEndGrant(), change.GetSettle())
 	if err != nil {
 		return rejection.Invalidf("%v", err)
 	}
@@ -168,5 +170,7 @@ func (tr Editor) changeTurns(change *api.ChangeTurns) error {
 		t.Admitted = fleet.EncodeIfAny(roaring.AndNot(fleet.Hosts(t.Admitted), deferred))
 	}
 	tr.changeDrained(drained, undrained)
+	tr.changeGranted(sets[4], sets[5])
+	tr.settle(sets[6])
 	return nil
 }

@@ -43,11 +43,30 @@ func (tr *Track) IsMostlyDrainedWith(hosts *roaring.Bitmap) bool {
 	return after > fleet.Count(before) && 2*after > fleet.Count(all)
 }
 
-func (tr *Track) drainAssignments() []*api.Assignment {
+// drainAssignments has drained hosts keep the builds that they will need afterwards. Only a pin's is not among those of every member.
+func (tr *Track) drainAssignments() (assignments []*api.Assignment) {
 	if tr.DrainedHosts == nil {
 		return nil
 	}
-	return []*api.Assignment{{Hosts: tr.DrainedHosts, Group: fleet.DrainedGroup}}
+	for _, pin := range tr.Pins {
+		if pinned := roaring.And(fleet.Hosts(pin.Hosts), fleet.Hosts(tr.DrainedHosts)); pin.Release != nil && !pinned.IsEmpty() {
+			assignments = append(assignments, &api.Assignment{
+				Hosts: fleet.EncodeHosts(pinned), Group: fleet.DrainedGroup,
+				Stage: []*api.Stage{{Build: pin.Release.Build, SizeBytes: pin.Release.SizeBytes, ForGroup: true}},
+			})
+		}
+	}
+	return append(assignments, &api.Assignment{Hosts: tr.DrainedHosts, Group: fleet.DrainedGroup})
+}
+
+// DrainNewcomers is given hosts that have just become members. Those under an order to drain have no program to lose, so they need no
+// turn, and must start nothing. It reports whether there are any.
+func (tr Editor) DrainNewcomers(hosts *roaring.Bitmap) bool {
+	hosts = roaring.AndNot(roaring.And(hosts, tr.ToDrain()), tr.Drained())
+	if !hosts.IsEmpty() {
+		tr.changeDrained(hosts, roaring.New())
+	}
+	return !hosts.IsEmpty()
 }
 
 // changeDrained gives some hosts their turn to drain, and has others run their programs again.

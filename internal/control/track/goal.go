@@ -18,6 +18,8 @@ func (tr *Track) DeriveGoal() *api.Goal {
 		StopFirstThrough: tr.stopFirstThrough(),
 		StatedDrainMs:    fleet.StatedDrainMs(tr.Spec.GetRun()),
 		Deferral:         tr.deferral(),
+		AskedTurns:       tr.askedTurns(),
+		MovedHosts:       tr.encodedMovedHosts(),
 		ForbidsSharing:   tr.forbidsSharing(),
 		DataHomeThrough:  tr.DataHomeThrough,
 		Readers:          tr.Spec.GetRun().GetReaders(),

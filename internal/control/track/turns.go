@@ -41,9 +41,9 @@ func (tr Editor) beginTurns(r *api.Rollout) {
 }
 
 // beginTurnsBack makes the hosts of a recall wait, until its last call at the latest. A recall that is never due is no rollback,
-// and so must cost no shard a replica: its hosts wait for as long as that takes.
+// and so is never hurried past the bounds: its hosts wait for as long as that takes.
 func (tr Editor) beginTurnsBack(recall *api.Recall) {
-	if recall.DueFleetMs == 0 && fleet.KeepsReplicas(tr.Bounds()) {
+	if recall.DueFleetMs == 0 {
 		leaving := slices.DeleteFunc(fleet.Releases(tr.Goal), func(r *api.Release) bool { return r.Id != recall.Release })
 		tr.Defer(fleet.Hosts(recall.Hosts), leaving...)
 		return

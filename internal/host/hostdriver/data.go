@@ -39,6 +39,10 @@ type dataHolder struct {
 	// fresh is that of reconcile.Offer, and failed says that the latest activation has had a fault.
 	fresh, failed bool
 	standsAside   bool
+	// isOrdered says that the latest activation is the first for an assignment of the goal, and ordered is the release of the last that
+	// was. The host has decided on any other by itself: a fallback, a second look, or a return after standing aside.
+	isOrdered bool
+	ordered   *api.Release
 
 	done uint64
 	// ping is an order that is done once the readers' supervisors have done those in awaited.
@@ -96,7 +100,7 @@ func (a *Agent) offerTo(reader, dataService string) reconcile.Offer {
 	if !slices.Contains(s.allowedReaders(), reader) {
 		return reconcile.Offer{Trouble: fmt.Errorf("its readers do not include %s", reader)}
 	}
-	o := reconcile.Offer{Version: d.latest, Fresh: d.fresh, Data: s.machine}
+	o := reconcile.Offer{Version: d.latest, Fresh: d.fresh, InTurn: d.isOrdered && !s.machine.IsToWait(), Data: s.machine}
 	switch {
 	case d.program == nil && s.machine.Wants() == nil:
 		o.Trouble = errors.New("it has nothing for this host now")
@@ -124,6 +128,7 @@ func (a *Agent) orderData(s *service, order *api.SupervisorOrder) {
 	case *api.SupervisorOrder_Start:
 		if now < time.Duration(o.Start.ByNs) {
 			d.fresh = d.failed
+			d.noteWhetherOrdered(o.Start.Release, s.machine.IsAssigned(o.Start.Release))
 			d.activate(s.name, o.Start.Program, o.Start.Release, now)
 			d.program.Candidate, d.program.Home = o.Start.Candidate, o.Start.Home
 			a.noteDataInUse(s)
@@ -138,6 +143,13 @@ func (a *Agent) orderData(s *service, order *api.SupervisorOrder) {
 		}
 	}
 	d.done, d.ping = order.Number, 0
+}
+
+func (d *dataHolder) noteWhetherOrdered(r *api.Release, isAssigned bool) {
+	isRepeat := r.Id == d.ordered.GetId() && r.Rollout == d.ordered.GetRollout()
+	if d.isOrdered = isAssigned && !isRepeat; d.isOrdered {
+		d.ordered = r
+	}
 }
 
 func (d *dataHolder) activate(name string, id uint64, r *api.Release, now time.Duration) {
@@ -238,6 +250,7 @@ func (a *Agent) adoptData(s *service) {
 		}
 	}
 	if d.latest != nil {
+		d.ordered = d.latest.Release
 		d.program.Candidate = true // Its machine accepts it if it has succeeded.
 		a.noteDataInUse(s)
 	}

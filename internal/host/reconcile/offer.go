@@ -20,6 +20,8 @@ type Offer struct {
 	Trouble error
 	// Fresh says that the activation before it failed, so only a fresh start shows whether this one works.
 	Fresh bool
+	// InTurn says that the leader has ordered this activation, and has given the host any turn that it needs.
+	InTurn bool
 	// Data is the data service's machine. It may be nil if Version is.
 	Data *Machine
 }

@@ -15,7 +15,7 @@ type programs struct {
 	orders, awaited uint64               // the number of the last order, and of the last that changes anything
 	lastProgram     uint64               // the highest program id seen or given out
 	supervisorInUse bool                 // a supervisor may be running or have claimed ports, and has not been told to exit
-	outdated        []uint64             // the programs that are to be replaced for their data's sake
+	outdated        []uint64             // the programs that are to be replaced for their data's or their labels' sake
 	servedUntil     time.Duration        // when something healthy was last serving
 }
 

@@ -53,6 +53,9 @@ func (m *Machine) Report() *api.ServiceReport {
 	addFact(m.keepsHomeUnasked(), api.Fact_KIND_KEEPS_HOME, "")
 	addFact(m.isStopping(), api.Fact_KIND_STOPPING, "")
 	addFact(m.blocked(), api.Fact_KIND_BLOCKED, "")
+	addFact(m.request.isOpen && m.serving().GetId() == m.request.program, api.Fact_KIND_ASKS_FOR_TURN, "")
+	addFact(m.offering.standsAside && m.hasCandidate(), api.Fact_KIND_STANDS_ASIDE, "")
+	report.Facts = append(report.Facts, m.labelFacts()...)
 	report.Facts = append(report.Facts, m.oldProgramFacts()...)
 	// A relay hangs up on a host that has too many facts. The least urgent builds are the ones to leave out.
 	for _, s := range m.Wants() {
@@ -100,6 +103,10 @@ func (m *Machine) trouble() string {
 		return m.overdueTrouble()
 	case release == nil:
 		return ""
+	case m.request.isOpen && !m.isGranted():
+		return "waiting for a turn to replace its program"
+	case serving != nil && m.hasFormerVariables(serving) && !m.isOutdated(serving):
+		return "its program has the variables of the host's former labels, until it is restarted"
 	case runs(serving, release) && serving.Healthy && serving.WhyUnchecked != "":
 		return fmt.Sprintf("cannot check %s: %s", name(release), serving.WhyUnchecked)
 	case runs(serving, release) && serving.Healthy && m.record(release).GetStrikes() > 0:

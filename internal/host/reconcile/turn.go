@@ -4,8 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
+
+// In a service with bounds, a host never stops a healthy program without a turn. A change that the leader orders comes with its turn. For a
+// change that the host decides by itself, it asks for one.
 
 // A turn is a host's wait to leave a release that has been rolled back.
 type turn struct {
@@ -15,13 +19,62 @@ type turn struct {
 	firstDrainPermit time.Duration
 }
 
-// awaitsTurn reports whether to leave a program of a rolled-back release serving for now, because the rollback moves only a
-// few hosts at a time. Such a program is never started again, and its first fault ends the wait. A deferred host waits too.
+// A turnRequest is a host's wait to stop a program for a reason of its own.
+type turnRequest struct {
+	// program is the last for which the host has asked. The leader may since have given away the place that a turn for its data had, so
+	// every later change of its data needs a request too.
+	program uint64
+	// isOpen is api.Fact_KIND_ASKS_FOR_TURN. isSpent says that the goal's grant has been used or passed up, and is about to be ended.
+	isOpen, isSpent bool
+}
+
+// reviewTurnRequest must follow the choice of the wanted release.
+func (m *Machine) reviewTurnRequest() {
+	needsTurn, r := m.needsOwnTurn(m.serving()), &m.request
+	if needsTurn {
+		r.program = m.serving().Id
+	}
+	couldUseIt := needsTurn && m.holds(m.want) && m.dataTrouble(m.want) == nil
+	r.isOpen = couldUseIt && !(r.isSpent && m.isGranted())
+	r.isSpent = m.isGranted() && !r.isOpen
+}
+
+func (m *Machine) isGranted() bool { return fleet.Lists(m.goal.GetAskedTurns().GetGranted(), m.Host) }
+
+// needsOwnTurn reports whether the serving program, which may be nil, is to be stopped for a reason for which the leader has given no turn.
+func (m *Machine) needsOwnTurn(p *api.Program) bool {
+	if m.goal.GetAskedTurns() == nil || fleet.IsCanaryGroup(m.assigned.Group) || m.want == nil || !p.GetHealthy() || !m.exclusive(p.Release, m.want) {
+		return false
+	}
+	switch {
+	case runs(p, m.want) || m.isHeldBack(p):
+		return m.isOutdated(p) && !m.hasTurnForData(p)
+	case m.want == m.assigned.Release && !m.hasCandidate():
+		return m.gaveUp(m.want) && includes(m.good(), p.Release) // It leaves its fallback, to try the stable release again.
+	}
+	return false
+}
+
+// hasTurnForData reports whether some data for which a program is outdated has been given a turn that still stands.
+func (m *Machine) hasTurnForData(p *api.Program) bool {
+	return p.Id != m.request.program && slices.ContainsFunc(p.Data, func(v *api.DataVersion) bool {
+		o := m.offer(p.Release, v.Name)
+		return o.InTurn && v.Service == o.Version.Service && v.Failure == "" && m.mustReplaceFor(p, v)
+	})
+}
+
+// awaitsTurn reports whether to leave the serving program as it is for now.
 func (m *Machine) awaitsTurn() bool {
 	p := m.serving()
-	if m.isOutdated(p) {
-		return false // The host has had a turn for its data.
+	if m.needsOwnTurn(p) && !(m.request.isOpen && m.isGranted()) {
+		return true
 	}
+	return !m.isOutdated(p) && m.isHeldBack(p)
+}
+
+// isHeldBack reports whether the host is deferred, or its program is of a rolled-back release whose hosts go back a few at a time. Such a
+// program is never started again, and its first fault ends the wait.
+func (m *Machine) isHeldBack(p *api.Program) bool {
 	if m.isDeferred(p) {
 		return true
 	}
@@ -32,4 +85,12 @@ func (m *Machine) awaitsTurn() bool {
 		m.turn = turn{program: p.Id, latest: m.now + fleet.Millis(m.assigned.LeaveWithinMs)}
 	}
 	return !m.reached(m.turn.latest)
+}
+
+// IsAssigned reports whether the goal assigns this very release, and not only as a fallback.
+func (m *Machine) IsAssigned(r *api.Release) bool { return r.Id == m.assigned.Release.GetId() }
+
+// IsToWait reports whether the leader has yet to give the host a turn for what it is assigned, or has taken that back.
+func (m *Machine) IsToWait() bool {
+	return len(m.assigned.Leaving) > 0 || fleet.Deferred(m.goal, m.Host)
 }

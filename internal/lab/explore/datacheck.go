@@ -59,6 +59,7 @@ func (w *dataRun) Rejected(by *world.Process, err error) {
 func (w *dataRun) Committed(cmd *api.Command, result state.Result) {
 	svc := w.truth(cmd.Service)
 	if svc == nil {
+		w.followLabels()
 		return
 	}
 	if w.note("commit %T of %s; error %v", cmd.Kind, cmd.Service, result.Err); cmd.GetRollback() != nil {
@@ -91,6 +92,9 @@ func (w *dataRun) checkEnding(svc *state.Service, r *api.Rollout) {
 		for _, h := range w.dataHosts {
 			used := w.usedAt[[2]string{h.Name, build}]
 			isCounted := fleet.Selects(svc.Spec.Hosts, h.Node) && !svc.Pinned().Contains(h.Number)
+			if fleet.IsDataService(svc.Spec.Run) && h.movedAt >= w.acceptedAt[r.Id] {
+				continue // A rollout does not count a host that joins while it runs.
+			}
 			if r.Previous != nil && isCounted && w.now()-used > freshWithin+maxFaultLength*time.Duration(min(w.counts[Faults], 1)) {
 				w.violate("P6", "build %s of %s has succeeded, and %s was not healthy on it", fleet.Short(build), r.Service, h.Name)
 			}
@@ -125,7 +129,7 @@ func (w *dataRun) ProgramChanging(e world.ProgramEvent) {
 	if e.Fails() {
 		w.troubleAt = w.now()
 	}
-	if w.has[Shards] {
+	if w.has[Shards] && e.Service == leafService {
 		w.checkDataReplica(h, e)
 	}
 	switch e.Change {
@@ -188,6 +192,9 @@ func (w *dataRun) checkTurn(stopping *dataHost) {
 
 func (w *dataRun) noteUse() {
 	for _, h := range w.dataHosts {
+		if p := h.Serving(neighbourService); p.GetHealthy() {
+			w.usedAt[[2]string{h.Name, p.Release.Build}] = w.now()
+		}
 		if p := h.Serving(leafService); p.GetHealthy() {
 			w.usedAt[[2]string{h.Name, p.Release.Build}], h.upAt = w.now(), w.now()
 			for _, v := range p.Data {
@@ -202,6 +209,7 @@ func (w *dataRun) noteUse() {
 // checkDataInUse runs once a second. A program's files stay on the disk, and it does not go on serving on data that is barred.
 func (w *dataRun) checkDataInUse() {
 	w.noteUse()
+	w.checkListing()
 	for _, h := range w.dataHosts {
 		for _, p := range h.LivePrograms(leafService) {
 			for _, build := range fleet.DataBuilds(p.Program) {

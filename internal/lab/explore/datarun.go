@@ -41,6 +41,8 @@ type dataRun struct {
 	patience time.Duration
 	// triedBuilds is by tryout.
 	triedBuilds map[string]string
+	// upsetsHosts says that the run has what datareaders.go adds.
+	upsetsHosts bool
 	dataChecks
 }
 
@@ -56,6 +58,7 @@ func newDataRun(seed uint64, mix Mix, trace io.Writer) *dataRun {
 
 func runWithData(seed uint64, mix Mix, trace io.Writer) Report {
 	w := newDataRun(seed, mix, trace)
+	w.upsetsHosts = w.has[Shards] && seed%8 >= 4
 	w.startDataFleet(seed%3 == 0)
 	w.convergeOnNewBuilds()
 
@@ -100,6 +103,9 @@ func (w *dataRun) startDataFleet(keepsReplicas bool) {
 	var spare []*api.Node
 	if w.has[Shards] {
 		spare = w.prepareDataShards(leaf)
+	}
+	if w.upsetsHosts {
+		w.addNeighbour(leaf)
 	}
 	if w.has[Tryouts] {
 		w.prepareDataTryouts(leaf)
@@ -174,6 +180,8 @@ func (w *dataRun) keepShipping() {
 		switch svc := w.truth(pick(w.run, w.specs).Name); {
 		case w.hasFaults && w.chance(0.25):
 			w.breakSomething()
+		case w.upsetsHosts && w.chance(0.1):
+			w.upsetHosts()
 		case w.has[Tryouts] && w.chance(0.2):
 			w.orderDataTryout()
 		case w.chance(rollbacks) && len(svc.Good()) > 1:

@@ -17,6 +17,8 @@ import (
 type dataReplica struct {
 	// upAt is when it was last seen healthy, and troubledAt when it last failed or its host was last struck.
 	upAt, troubledAt time.Duration
+	// movedAt is when its shard last changed, and stoppedAt when it was last stopped in a turn.
+	movedAt, stoppedAt time.Duration
 	// hurriedAt is when it was last stopped for a rollback that may have been behind time.
 	hurriedAt time.Duration
 	// tookTurn says that it was last stopped in a turn, so that the leader cannot have counted on it since.
@@ -49,7 +51,8 @@ func (w *dataRun) followDataTurns(svc *state.Service, cmd *api.Command) {
 	if !w.has[Shards] {
 		return
 	} else if cmd.GetChangeTurns() != nil || cmd.GetLetSwitch() != nil {
-		w.note("turns of %s %s: let %v switch; %v are deferred", svc.Name(), cmd.Tryout, fleet.Hosts(cmd.GetLetSwitch()), svc.Deferred())
+		w.note("turns of %s %s: let %v switch; %v are deferred, and %v granted", svc.Name(), cmd.Tryout, fleet.Hosts(cmd.GetLetSwitch()), svc.Deferred(), svc.Granted())
+		w.counts[TurnsGranted] += fleet.Count(fleet.Hosts(cmd.GetChangeTurns().GetGrant()))
 	}
 	for _, recall := range svc.Recalls {
 		build := svc.Rollout(recall.Rollout).GetRelease().GetBuild()
@@ -71,9 +74,7 @@ func (w *dataRun) checkDataReplica(h *dataHost, e world.ProgramEvent) {
 	if e.Change != world.IsStopped || p.Phase != api.Program_PHASE_SERVING || !p.Healthy || e.Order.MakeWay == nil {
 		return
 	}
-	// A host needs no turn to give up on what has failed, to look into that, or to undo what it did while it was cut off.
-	if p.FaultNs != 0 || h.troubledAt != 0 && w.now() < h.troubledAt+servingWithin {
-		h.troubledAt = w.now()
+	if p.FaultNs != 0 { // A host needs no turn to give up on a program that has failed.
 		return
 	}
 	kept := max(1, int(w.truth(leafService).Spec.Policy.MinHealthy[shardLabel]))
@@ -85,20 +86,35 @@ func (w *dataRun) checkDataReplica(h *dataHost, e world.ProgramEvent) {
 		}
 	}
 	w.counts[ReplicasStopped]++
-	h.tookTurn = true
+	h.tookTurn, h.stoppedAt = true, w.now()
 	var up []string
+	switching, isHurried := 1, h.hurriedAt == w.now()
 	for _, other := range w.dataHosts {
-		isUp := other.Serving(leafService).GetHealthy() || !other.tookTurn && w.now() < other.upAt+unseenLoss
-		if other != h && other.Labels[shardLabel] == h.Labels[shardLabel] && isUp {
+		// Which of two stops came first says nothing about which of them was hurried.
+		isHurried = isHurried || other != h && other.tookTurn && other.hurriedAt >= other.upAt
+		if other == h || other.Labels[shardLabel] != h.Labels[shardLabel] {
+			continue
+		}
+		serving := other.Serving(leafService)
+		if serving.GetHealthy() && other.servesItsShard(serving) || !serving.GetHealthy() && !other.tookTurn && w.now() < other.upAt+unseenLoss {
 			up = append(up, other.Name)
 		}
-		// Which of two stops came first says nothing about which of them was hurried.
-		if other != h && other.tookTurn && other.hurriedAt >= other.upAt {
-			kept = 1
+		if other.tookTurn && max(other.troubledAt, other.movedAt) < other.stoppedAt && w.now() < other.stoppedAt+servingWithin {
+			switching++
 		}
 	}
-	if len(up) < kept {
-		w.violate("P3", "%s stopped its program, and left %s with %v, and not the %d replicas that it must keep",
-			h.Name, fleet.ShardOf(h.Node, shardLabel), up, kept)
+	most := int(w.truth(leafService).Spec.Policy.MaxUnavailablePer[shardLabel].GetHosts())
+	if isHurried {
+		kept, most = 1, 0
+	}
+	// An operator who moves a host takes no turn for that. The shard may lose it while another replica is about to stop.
+	justMoved := slices.ContainsFunc(w.dataHosts, func(other *dataHost) bool {
+		return other.movedAt != 0 && w.now() < other.movedAt+fleet.ExtendedPermitDrain
+	})
+	switch shard := fleet.ShardOf(h.Node, shardLabel); {
+	case len(up) < kept && h.servesItsShard(p.Program) && !justMoved:
+		w.violate("P3", "%s stopped its program, and left %s with %v, and not the %d replicas that it must keep", h.Name, shard, up, kept)
+	case most > 0 && switching > most && !justMoved:
+		w.violate("P3", "%s stopped its program, so that %d replicas of %s were switching, and only %d may", h.Name, switching, shard, most)
 	}
 }

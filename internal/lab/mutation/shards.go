@@ -7,7 +7,7 @@ var shardBugs = []Bug{
 	{
 		Name: "stop-the-last-replica", Promise: "P3", What: "a turn is given whatever has become of the shard's other replicas",
 		Edits: []Edit{
-			{"internal/control/rollout/budget.go", "case s.keep == 0:", "case true:"},
+			{"internal/control/rollout/budget.go", "case b.keptBeside(host, label) == 0:", "case true:"},
 			{"internal/control/rollout/witnesses.go", "if keep == 0 {", "if true {"},
 		},
 		Check: withShards,
