@@ -24,10 +24,10 @@ freeze-api:
 	version=$$(deploy/release) && $(BUF) build api --exclude-source-info -o api/released/$$version.binpb
 
 # The fleet's clock is put back by ten years. So its certificates have always expired, and the test cannot come to fail for that.
-freeze-data:
+freeze-data: build
 	mkdir -p out && echo -87600h >out/clock
 	version=$$(deploy/release) && FLEETWAVE_CLOCK_OFFSET_FILE=$(CURDIR)/out/clock \
-		go test -count=1 ./cmd/fleetwave -run TestTheDataOfEveryRelease -freeze $$version
+		go test -count=1 ./cmd/fleetwave -run TestTheDataOfEveryRelease -freeze $$version -freeze-from $(CURDIR)/bin
 	go test -count=1 ./cmd/fleetwave -run TestTheDataOfEveryRelease
 
 # Refuses a change to api/*.proto that would break any release.

@@ -22,7 +22,9 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/rogpeppe/go-internal/testscript"
+	"golang.org/x/sys/unix"
 
+	"github.com/fleetwave/fleetwave/internal/host/volume"
 	"github.com/fleetwave/fleetwave/internal/operator/dev"
 	"github.com/fleetwave/fleetwave/internal/operator/dev/devtest"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
@@ -179,6 +181,13 @@ func moveRecords(ts *testscript.TestScript) {
 			_, within, _ := strings.Cut(path, "/fleet/")
 			record["path"], _ = json.Marshal(inWork(ts, "fleet/"+within))
 			record["mount_point"], _ = json.Marshal(strings.TrimSpace(string(disk)))
+			// A copy of an empty folder cannot be told from one that has replaced it.
+			if dir := inWork(ts, "fleet/"+within); volume.IsEmpty(dir) {
+				var stat unix.Statx_t
+				ts.Check(unix.Statx(unix.AT_FDCWD, dir, 0, unix.STATX_INO|unix.STATX_BTIME, &stat))
+				record["inode"], _ = json.Marshal(stat.Ino)
+				record["created_ns"], _ = json.Marshal(stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec))
+			}
 			moved, _ := json.Marshal(record)
 			ts.Check(os.WriteFile(file, moved, 0o600))
 		}
