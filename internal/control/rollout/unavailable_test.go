@@ -77,3 +77,20 @@ func TestAnUnpinnedHostThatDiesInItsTurnKeepsIt(t *testing.T) {
 	r.runFor(fleet.MaxDeadline / 2)
 	r.expectDown(1)
 }
+
+func TestHostsThatAFileMovesToAnotherStageTakeTurns(t *testing.T) {
+	t.Parallel()
+	r, most := newTurnsRig(t, &api.Policy{BakeMs: 1000, MaxUnavailable: &api.Amount{Hosts: 2}})
+	r.stageRegions(&api.RolloutStage{Approval: true}, &api.RolloutStage{Approval: true})
+	r.ship("next")
+	r.awaitStages("next", "stable", "stable")
+	for _, move := range []struct{ regions, runs string }{{"region=a,b", "next"}, {"region=a", "stable"}} {
+		spec := fleet.SpecWithoutLogins(r.Svc().Spec)
+		spec.Stages[0].Hosts = selector(move.regions)
+		r.order(&api.Command{By: "ann", Kind: &api.Command_ApplyService{ApplyService: spec}})
+		r.awaitStages("next", move.runs, "stable")
+	}
+	if total, _ := most(); total != 2 {
+		t.Errorf("up to %d hosts switched at once, want 2", total)
+	}
+}

@@ -84,7 +84,12 @@ func (s *State) checkLabelsKeepData(reader *Service, host *api.Node) error {
 	}
 	for _, run := range reader.runsInUse() {
 		for _, name := range fleet.ReadNames(run) {
-			if had := s.dataOn(s.Host(host.Number), run.Reads[name]); had != nil && s.dataOn(host, run.Reads[name]) == nil {
+			switch had, next := s.dataOn(s.Host(host.Number), run.Reads[name]), s.dataOn(host, run.Reads[name]); {
+			case had == nil:
+			case next != nil && next.Stable() == nil && had.Stable() != nil && !reader.Drained().Contains(host.Number):
+				return rejection.Conflictf("with those labels %s would lose %s, and %s could not start there again, since %s has no version yet: "+
+					"first ship one with `fleetwave ship %[4]s`, which needs no hosts", host.Name, had.Name(), reader.Name(), next.Name())
+			case next == nil:
 				return rejection.Conflictf("with those labels %s would lose %s, and %s could not start there again: "+
 					"first give %s hosts with such labels, or choose labels that take the host from %[3]s too", host.Name, had.Name(), reader.Name(), run.Reads[name].Service)
 			}

@@ -138,6 +138,10 @@ func TestDataLeavesAHostOnlyAfterItsReader(t *testing.T) {
 	rejected(l, narrowed("model"), "leaf reads model on h3")
 	rejected(l, labelled("h3", "disk", "small"), "h3 would lose model")
 	rejected(l, labelled("h3", "shard", "c"), "h3 would lose index-a")
+	rejected(l, labelled("h3", "shard", "b"), "first ship one with `fleetwave ship index-b`")
+	about(l, "index-b").Publish("first of index-b")
+	l.Must(Start("first of index-b"))
+	l.Must(succeed(l.Svc().Running().Id, 0))
 	l.Must(labelled("h3", "shard", "b"))
 
 	l.Must(narrowed("leaf"))

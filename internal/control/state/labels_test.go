@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -58,5 +60,26 @@ func TestOnlyALabelOnWhichTheProgramDependsMovesAHost(t *testing.T) {
 	l.Must(labelled("h3", "disk", "large"))
 	if moved := l.Svc().MovedByLabel(); len(moved) != 1 || !slices.Equal(moved["shard"].ToArray(), []uint32{1}) {
 		t.Errorf("the moved hosts are %v", moved)
+	}
+}
+
+func TestARollbackOfASecretLeavesNoHostOfARunningRolloutWithoutATurn(t *testing.T) {
+	l := New(t, 3, &api.Policy{WavesPercent: []float64{100}, MaxUnavailable: &api.Amount{Hosts: 1}})
+	shipped(l, "v1")
+	inStages(l, 2)
+	shipped(l, "v2")
+	withoutSecret := l.Svc().Stable()
+	l.Must(setSecret("main", "main-1"))
+	spec := proto.CloneOf(l.Svc().Spec)
+	spec.Run.Secrets = map[string]*api.SecretRef{"PASSWORD": {Name: "main"}}
+	l.Must(fileOf(spec))
+	shipped(l, "v3")
+	rotated(l, "main-2")
+	entered(l, 1, withoutSecret.Sequence)
+	waiting := fleet.Hosts(l.Svc().Turns.Waiting).Minimum()
+
+	l.Must(rollbackBy(&api.RollbackRequest{Secret: "main"}))
+	if a := fleet.Assign(l.Svc().Goal, l.Host(waiting)); a.Release.Build != BuildID("v1") {
+		t.Errorf("a host that has had no turn is assigned %v", a.Release)
 	}
 }

@@ -2,6 +2,7 @@ package track
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -86,6 +87,7 @@ func (tr *Track) deferral() *api.Deferral {
 
 // tidyDeferral comes before good releases are forgotten, since a deferred host may run one for longer than that.
 func (tr Editor) tidyDeferral() {
+	tr.deferRegrouped()
 	if tr.DeferredHosts == nil && !fleet.KeepsReplicas(tr.Spec.Policy) {
 		tr.DeferredReleases = nil
 		return
@@ -125,6 +127,24 @@ func (tr Editor) leaveInTurns(releases []*api.Release) {
 func (tr Editor) deferMissing(r *api.Rollout, proven *roaring.Bitmap) {
 	if fleet.KeepsReplicas(r.Policy) {
 		tr.Defer(roaring.AndNot(tr.HostsIn(int(r.StageIndex)), roaring.FastOr(proven, tr.Drained(), tr.outOfCountAsCanaries())))
+	}
+}
+
+// deferRegrouped has the hosts take turns that have come to a stage with another release, whichever command has moved them. It finds
+// those by what the last goal has.
+func (tr Editor) deferRegrouped() {
+	if tr.LastStage() == 0 || !fleet.BoundsSwitching(tr.TurnPolicy()) {
+		return
+	}
+	for _, share := range fleet.Partition(tr.Goal) {
+		if isOfAStage := share.Group == "" || strings.HasPrefix(share.Group, fleet.StageGroupPrefix); !isOfAStage || share.Release == nil {
+			continue
+		}
+		for stage := range tr.Stages {
+			if tr.StageGroup(stage) != share.Group && tr.StableIn(stage).GetId() != share.Release.Id {
+				tr.Defer(roaring.AndNot(share.Followers(tr.HostsIn(stage)), tr.Canaries()), share.Release)
+			}
+		}
 	}
 }
 

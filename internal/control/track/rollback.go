@@ -419,6 +419,9 @@ func (tr Editor) recall(left []Holding, decided *api.Stamp) {
 		}
 		hosts[key].Or(holding.Hosts)
 	}
+	if len(undone) > 0 {
+		tr.makeWayForTurnsBack(decided)
+	}
 	for _, r := range undone {
 		tr.RecallRelease(r, fleet.EncodeHosts(hosts[[2]string{r.Rollout, r.Id}]), decided)
 	}

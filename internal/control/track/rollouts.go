@@ -159,7 +159,7 @@ func (tr *Track) newRollout(by string, step Step) (*api.Rollout, error) {
 	counted, stageName := tr.CountedIn(stage), lists.At(tr.Spec.Stages, stage).GetName()
 	if counted.IsEmpty() && tr.HowToCountAgain(stage) != "" {
 		return nil, rejection.Conflictf("%s has no host to count%s: %s", tr.Name(), fleet.Suffix(" in stage ", stageName), tr.HowToCountAgain(stage))
-	} else if counted.IsEmpty() {
+	} else if counted.IsEmpty() && !tr.isNewShard() {
 		return nil, rejection.Conflictf("no host matches %s%s: enrol some, or change `hosts` in its service file",
 			tr.Name(), fleet.Suffix(" in stage ", stageName))
 	}
@@ -347,6 +347,8 @@ func (tr Editor) succeed(cmd *api.Command, success *api.Succeed) error {
 	}
 	if tr.RunsOnce() {
 		return tr.succeedOnce(cmd, proven)
+	} else if tr.ShipsAheadOfHosts() {
+		return tr.succeedAheadOfHosts(cmd, r)
 	}
 	counted := fleet.Hosts(r.CountedHosts)
 	healthy := int(counted.AndCardinality(proven))

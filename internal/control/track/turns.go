@@ -40,6 +40,13 @@ func (tr Editor) beginTurns(r *api.Rollout) {
 	}
 }
 
+// makeWayForTurnsBack ends a rollout whose hosts are taking turns, since a track has only one set of turns, and a rollback goes first.
+func (tr Editor) makeWayForTurnsBack(decided *api.Stamp) {
+	if tr.Running() != nil && tr.Turns != nil && !TakingTurnsBack(tr.Turns) {
+		tr.EndRolledBack(decided, api.Cause_CAUSE_OVERTAKEN, "it has made way for a rollback, whose hosts need the turns")
+	}
+}
+
 // beginTurnsBack makes the hosts of a recall wait, until its last call at the latest. A recall that is never due is no rollback,
 // and so is never hurried past the bounds: its hosts wait for as long as that takes.
 func (tr Editor) beginTurnsBack(recall *api.Recall) {
