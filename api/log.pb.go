@@ -2893,7 +2893,7 @@ type Fail struct {
 	FailedOnlyUnderTraffic bool `protobuf:"varint,271,opt,name=failed_only_under_traffic,json=failedOnlyUnderTraffic,proto3" json:"failed_only_under_traffic,omitempty"`
 	WorseWithoutControl    bool `protobuf:"varint,272,opt,name=worse_without_control,json=worseWithoutControl,proto3" json:"worse_without_control,omitempty"`
 	FailedWithinAWave      bool `protobuf:"varint,6300,opt,name=failed_within_a_wave,json=failedWithinAWave,proto3" json:"failed_within_a_wave,omitempty"`
-	// See Ending.
+	// See Ending. failed_hosts then has those hosts.
 	LostHosts     bool `protobuf:"varint,9300,opt,name=lost_hosts,json=lostHosts,proto3" json:"lost_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1,5 +1,7 @@
 # Lost racks, lost regions and hosts that leave
 
+[A later design](count.md) has replaced the exceptions for racks and leavers that this entry describes.
+
 ## The problem
 
 Under `ignore_silent`, a host that fell silent after its wave had opened stayed in the count, since the build might have killed it. So a rack that died in a last wave

@@ -27,7 +27,8 @@ A saved bake assumes that the reboot was the host's own. In 0a591e6a, a build th
 |---|---|
 | Let only one host in twenty rest on a saved bake | A first wave of 1% would pass under that cap. |
 | Compare the reboots before and after the bake, and have a wave with too many run the build for as long again | Built in 0a591e6a, with two more facts from each host and 150 lines. It caught faults that 0.4.0 does not. But it drew rollouts out until hosts had their second turns, barred a sound build on twelve hosts, and needed two more rules for that. |
-| The hosts of a wave of which most have rebooted serve another bake | Chosen. For such a wave this is the rule of 0.4.0, so nothing gets through that did not before. |
+| The hosts of a wave of which most have rebooted serve another bake | Chosen at first. A build that rebooted just under half of a wave [got through](bugs/U6-saved-bakes-stood-for-half-of-a-wave.md). |
+| The same, if more than one host and more than 5% of a wave have rebooted | Chosen. The cap is for each wave, so a small first wave cannot hide under it. |
 
 ## Figures
 

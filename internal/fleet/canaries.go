@@ -21,10 +21,19 @@ const (
 )
 
 // MayBeCanary reports whether one of a service's hosts is among those from which ChooseCanaries picks. A share comes from the first
-// stage alone, since a canary passes no gate.
+// stage alone, since a canary passes no gate, and from the hosts that are not being drained.
 func MayBeCanary(s *api.Service, host *api.Node) bool {
 	rule := s.GetPolicy().GetCanary()
-	return rule != nil && host.ExcludedBecause == "" && Selects(rule.Hosts, host) && (rule.Share == nil || StageOf(s.Stages, host) == 0)
+	if rule == nil || host.ExcludedBecause != "" || !Selects(rule.Hosts, host) {
+		return false
+	}
+	return rule.Share == nil || StageOf(s.Stages, host) == 0 && host.Drain == nil
+}
+
+// IsCanaryByLabel reports whether the service file itself makes one of a service's hosts a canary, so that no other would take its place.
+func IsCanaryByLabel(s *api.Service, host *api.Node) bool {
+	rule := s.GetPolicy().GetCanary()
+	return rule != nil && rule.Share == nil && Selects(rule.Hosts, host)
 }
 
 // ChooseCanaries returns a service's canaries, given the hosts that may be such in each region, in order of the regions' names.

@@ -37,7 +37,7 @@ func Selects(s *api.Selector, host *api.Node) bool {
 // MayBeMissing is how many of the counted hosts a success can do without: 0.5%, rounded down.
 func MayBeMissing(counted int) int { return counted / 200 }
 
-// TakesMostHosts begins the refusal of an exclusion that must be confirmed. The names of services follow it.
+// TakesMostHosts begins the refusal of an exclusion or a pin that must be confirmed. The names of services follow it.
 const TakesMostHosts = "this needs confirming, since it would leave out of the count most hosts of"
 
 // ExcludeCommand returns the command line that excludes the hosts of a selector. No name or label needs quoting.

@@ -44,14 +44,13 @@ func (s *service) waitForLater(svc *state.Service) rollout.Decision {
 	return rollout.Decision{Command: &api.Command{Kind: &api.Command_EndLingering{EndLingering: &api.Done{}}}}
 }
 
-// servingRolledBack returns the members that serve a release which the goal no longer names, unless they have been excluded.
+// servingRolledBack returns the members that serve a release which the goal no longer names, or may do so, unless they have been excluded.
 func (s *service) servingRolledBack(svc *state.Service) *roaring.Bitmap {
 	hosts := roaring.And(s.Reports.HostsWithAny(svc.Name(), api.Fact_KIND_SERVES), svc.Members())
-	hosts.AndNot(s.State.Excluded())
 	for _, release := range append(fleet.Releases(svc.Goal), svc.Good()...) {
 		hosts.AndNot(s.Reports.Hosts(svc.Name(), api.Fact_KIND_SERVES, release.Id))
 	}
-	return hosts
+	return roaring.AndNot(roaring.Or(hosts, s.MayServeUnheard(svc)), s.State.Excluded())
 }
 
 // explainAwaited is explain for a commit that waits for an earlier service.

@@ -329,7 +329,8 @@ func (s statusReader) HostStatus(host *api.Node, services []*state.Service) *api
 	status.AgentVersion = cmp.Or(s.Reports.SubjectsOn(host.Number, api.Fact_KIND_AGENT_VERSION)...)
 	status.SupervisorVersions = s.Reports.SubjectsOn(host.Number, api.Fact_KIND_SUPERVISOR_VERSION)
 	for _, svc := range services {
-		if !fleet.Member(svc.Goal, host) {
+		if svc.Deleted || !fleet.Member(svc.Goal, host) {
+			s.addLeftoverProgram(status, svc)
 			continue
 		}
 		reported := func(kind api.Fact_Kind, subject string) bool {

@@ -23,3 +23,11 @@ func (s statusReader) addTurnOfHost(status *api.HostService, svc *state.Service,
 		status.NeededBy = tracker.ShardThatNeeds(svc, host)
 	}
 }
+
+// addLeftoverProgram adds a service that a draining host has left, as long as its program is still there. A host reports on no other.
+func (s statusReader) addLeftoverProgram(status *api.HostStatus, svc *state.Service) {
+	host := status.Node
+	if host.Drain != nil && s.Reports.ReportingOn(svc.Name()).Contains(host.Number) {
+		status.Services = append(status.Services, &api.HostService{Service: svc.Name(), Drained: true, Stopping: true})
+	}
+}

@@ -97,7 +97,7 @@ func (d *directory) put(n *api.Node) {
 	Mark(d.excluded, n.Number, n.ExcludedBecause != "")
 	Mark(d.draining, n.Number, n.Drain != nil && !n.Retired)
 	for ends, hosts := range d.excludedUntil {
-		Mark(hosts, n.Number, n.ExcludedBecause != "" && n.ExclusionEnds == ends && !n.Retired)
+		Mark(hosts, n.Number, hasExclusionUntil(n, ends) && !n.Retired)
 	}
 	if old != nil {
 		d.place(old, false)

@@ -55,7 +55,7 @@ func (reg Editor) changeDrain(by string, change *api.ChangeNodeRequest) error {
 		return rejection.Invalidf("%s has left the fleet", subject)
 	}
 	if services := reg.services.StoppedMostlyBy(hosts); len(services) > 0 && !change.AllowStop {
-		return rejection.Conflictf("this would leave over half of the hosts of %s drained: if you mean to stop most of a service, add --allow-stop",
+		return rejection.Conflictf("this would leave over half of the hosts of %s drained, or of one of its stages out of the count: if you mean that, add --allow-stop",
 			fleet.FirstNames(services))
 	}
 	drain := &api.HostDrain{By: by, Reason: fleet.Line(change.Reason, maxSharedReasonBytes)}
@@ -68,6 +68,9 @@ func (reg Editor) changeDrain(by string, change *api.ChangeNodeRequest) error {
 			n.Drain = drain
 		}
 	})
+	if change.AllowStop {
+		reg.services.WaiveFloor(hosts)
+	}
 	reg.Record(by, "ordered the drain of %s: %s", subject, change.Reason)
 	return nil
 }

@@ -153,6 +153,7 @@ func (reg Editor) enrol(n *api.Node) *api.Node {
 		reg.revoke(old)
 		n.Number, n.KeySerial = old.Number, reg.nextKeySerial()
 		n.ExcludedBecause, n.ExclusionEnds, n.Drain = old.ExcludedBecause, old.ExclusionEnds, old.Drain
+		n.ExcludedBy, n.Exclusions = old.ExcludedBy, old.Exclusions
 		if maps.Equal(old.Labels, n.Labels) {
 			n.LabelsVersion = old.LabelsVersion
 		}

@@ -34,9 +34,11 @@ type Services interface {
 	GivesMoreSecrets(host, than *api.Node) bool
 	// CheckNoLastCopy refuses to let a store go if no other is known to have one of its builds.
 	CheckNoLastCopy(n *api.Node) error
-	// LosingMostTo names the services that would have most of their hosts out of the count, if these were excluded too.
+	// LosingMostTo names the services that would have most hosts of a stage out of the count, if these were too. WaiveFloor says that
+	// such an order has been confirmed.
 	LosingMostTo(hosts *roaring.Bitmap) []string
-	// StoppedMostlyBy names the services that would have over half of their hosts drained, if these were too.
+	WaiveFloor(hosts *roaring.Bitmap)
+	// StoppedMostlyBy names the services that would have over half of their hosts drained, or of a stage out of the count, if these were drained.
 	StoppedMostlyBy(hosts *roaring.Bitmap) []string
 	// CheckNoLossOn refuses an order about hosts of a service that waits for `keep`.
 	CheckNoLossOn(hosts *roaring.Bitmap) error

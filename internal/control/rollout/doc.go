@@ -21,7 +21,7 @@
 //	turns.go        which hosts may switch, under max_unavailable and min_healthy
 //	verdict.go      when to roll back, on the grounds in evidence.go and secondhost.go
 //	attestation.go  the proofs that a success needs; servedbakes.go says which may be from before a reboot
-//	victims.go      which lost hosts stay in the count; leavers.go has those that left the fleet
+//	victims.go      which lost hosts stay in the count; leavers.go has those that left the fleet, and firstrack.go the next try
 //	stragglers.go   which hosts are far behind; hostnotes.go puts these findings in the log
 //
 // The tests in this folder play whole terms against simulated hosts, so they also cover the packages train and leader.

@@ -1,6 +1,7 @@
 package rollout_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -101,19 +102,15 @@ func TestANewLeaderKnowsOfAComparisonsBadResult(t *testing.T) {
 	}
 }
 
-func TestABuildIsNotTriedAgainWithoutTheHostThatFellSilentOnIt(t *testing.T) {
-	r := newRig(t, 4, &api.Policy{WavesPercent: []float64{25, 100}, BakeMs: 5000, DeadlineMs: 120_000, IgnoreSilent: ignoring(1).IgnoreSilent})
+func TestABuildThatSilencesEachHostThatTriesItNeverPassesItsFirstWave(t *testing.T) {
+	r := newRig(t, 8, &api.Policy{WavesPercent: []float64{10, 100}, BakeMs: 5000, DeadlineMs: 120_000, IgnoreSilent: ignoring(4).IgnoreSilent})
 	r.shipEach("sound")
+	r.kills = func(h *host, build string) bool { return is("killer")(h, build) && r.Time >= h.since+2*time.Second }
 	r.land("killer")
-	r.untilWave(1)
-	r.runFor(2 * time.Second)
-	r.exposed(r.Svc().Running())[0].dead = true
-	r.runFor(5 * time.Minute)
-	r.applyMode("other") // The success of new settings says nothing about it.
-	if r.runFor(5 * time.Minute); r.Svc().CommitByID("killer").Shipped != nil {
-		t.Fatal("it has gone to the other hosts")
+	r.runFor(10 * time.Minute)
+	if slices.ContainsFunc(r.Svc().Rollouts[1:], func(try *api.Rollout) bool { return len(try.Waves) > 1 }) || r.Svc().FrozenBecause == "" {
+		t.Fatalf("it has gone to the other hosts, or nobody is asked: %v", r.Svc().Latest())
 	}
-	r.shipEach("next")
 }
 
 func TestNoCommitPassesAGateWhileTheHeadIsInDoubt(t *testing.T) {

@@ -74,7 +74,7 @@ func (t *Tracker) DrainWaitsFor(svc *state.Service) *roaring.Bitmap {
 // IsStopping reports whether a host's program is about to be stopped, or the host is drained and has yet to say that it runs nothing.
 func (t *Tracker) IsStopping(svc *state.Service, host uint32) bool {
 	if svc.Drained().Contains(host) && t.Reports.Present().Contains(host) {
-		return t.replicas.goal != svc.Goal || !t.replicas.stopped.Contains(host)
+		return !t.HadTimeForReports() || t.replicas.goal != svc.Goal || !t.replicas.stopped.Contains(host)
 	}
 	return t.Reports.Hosts(svc.Name(), api.Fact_KIND_STOPPING, "").Contains(host)
 }

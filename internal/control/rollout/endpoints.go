@@ -22,7 +22,7 @@ func (t *Term) Endpoints(svc *state.Service) (all []Endpoints) {
 	healthy := t.Reports.HostsWithAny(name, api.Fact_KIND_HEALTHY)
 	left := roaring.Or(healthy, t.Reports.HostsWithAny(name, api.Fact_KIND_SERVES))
 	if svc.Stable() != nil { // A program goes on serving without its agent.
-		left.Or(roaring.AndNot(svc.Counted(), t.Reports.ReportingOn(name)))
+		left.Or(roaring.AndNot(svc.Members(), t.Reports.ReportingOn(name)))
 	}
 	left.And(svc.Members())
 	left.AndNot(roaring.Or(svc.Drained(), t.Reports.Hosts(name, api.Fact_KIND_STOPPING, "")))

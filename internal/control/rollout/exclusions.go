@@ -19,8 +19,6 @@ const (
 	minAbsence = 5 * time.Second
 	// A host is back once it has been in order for minReturn.
 	minReturn = time.Second
-	// An order about an outage may come before the last reports of its hosts have expired.
-	orderMayPrecedeSilenceBy = 2 * fleet.ReportLife
 )
 
 // An exclusionReview follows the hosts whose exclusion ends by itself. One that has reported all along was excluded for some other
@@ -28,10 +26,8 @@ const (
 type exclusionReview struct {
 	*Term
 	lookAt time.Duration
-	// reporting are the hosts that have yet to be away.
-	reporting stopwatch
-	// inherited are those of them that an earlier leader excluded, and silentBefore are the hosts that were silent at the last look.
-	inherited, silentBefore *roaring.Bitmap
+	// reporting were the hosts that had yet to be away at the last look, and silentBefore the hosts that were silent then.
+	reporting, silentBefore *roaring.Bitmap
 	// returning are the hosts that have been away, and are in order again.
 	returning stopwatch
 }
@@ -51,19 +47,19 @@ func (e *exclusionReview) decide() *api.Command {
 	return nil
 }
 
-// away returns the hosts that were silent at about the time of their order, or have been so for some time since.
+// away returns the hosts that were silent when they were excluded, or have been so for some time since. A host that has yet to report to a
+// new leader may be anywhere.
 func (e *exclusionReview) away() *roaring.Bitmap {
 	reporting, silent := e.State.ExcludedUntil(api.Node_EXCLUSION_ENDS_AFTER_ABSENCE).Clone(), &e.presence.silent
-	if e.inherited == nil {
-		e.inherited, e.silentBefore = reporting, silent.hosts
+	away := roaring.New()
+	if e.HadTimeForReports() {
+		away = silent.joinedBy(reporting, e.Now()-minAbsence)
+		if e.silentBefore != nil { // A host may be back before the first look after its order.
+			away.Or(roaring.And(roaring.AndNot(reporting, e.reporting), e.silentBefore))
+		}
+		e.silentBefore = silent.hosts
 	}
-	e.reporting.update(e.Now(), reporting)
-	away := roaring.And(reporting, roaring.Or(silent.hosts, e.silentBefore)) // A host may be back before the first look after its order.
-	e.silentBefore = silent.hosts
-	away.AndNot(e.reporting.joinedBy(away, e.Now()-orderMayPrecedeSilenceBy))
-	if away.Or(silent.joinedBy(reporting, e.Now()-minAbsence)); !e.HadTimeForReports() {
-		away.AndNot(e.inherited)
-	}
+	e.reporting = reporting
 	return away
 }
 
@@ -124,7 +120,7 @@ func (t *Term) Absentees(svc *state.Service) (orders []*api.Absentees) {
 			absent.AndNot(hosts)
 			taken.Or(hosts)
 			orders = append(orders, &api.Absentees{
-				Selector: &api.Selector{Labels: labels}, Count: uint32(fleet.Count(hosts)), AreMost: svc.ExcludesMost(taken),
+				Selector: &api.Selector{Labels: labels}, Count: uint32(fleet.Count(hosts)), AreMost: svc.BreaksFloor(taken),
 			})
 		}
 	}

@@ -77,7 +77,7 @@ func TestAnExclusionEndsOnlyAfterAnAbsenceAndUnlessTheOrderSaysOtherwise(t *test
 }
 
 func TestAnExclusionEndsThoughItsHostIsBackAtOnce(t *testing.T) {
-	for _, leaderAge := range []time.Duration{time.Second, time.Minute} {
+	for _, leaderAge := range []time.Duration{fleet.ReportLife + time.Second, time.Minute} {
 		for phase := range 4 {
 			r := settledRig(t, twoWaves())
 			r.elect()

@@ -20,13 +20,13 @@ func (r *rig) unexposed(to *api.Rollout) []*host {
 	return slices.DeleteFunc(slices.Clone(r.hosts), func(h *host) bool { return h.started[to.Id] })
 }
 
-func TestHostsThatLeaveTheFleetLeaveTheRollout(t *testing.T) {
-	for _, c := range []struct{ hosts, wave, everyNth int }{{10, 1, 10}, {10, 2, 10}, {90, 1, 3}, {90, 2, 3}} {
+func TestHostsThatLeaveTheFleetBeforeTheirSwitchLeaveTheRollout(t *testing.T) {
+	for _, c := range []struct{ hosts, everyNth int }{{10, 10}, {90, 3}} {
 		r := newRig(t, c.hosts, &api.Policy{WavesPercent: []float64{10, 100}, BakeMs: 5000})
 		v1 := r.ship("v1")
-		r.runUntilBaking(v1, c.wave)
-		for group := range slices.Chunk(append(r.exposed(v1), r.unexposed(v1)...), c.everyNth) {
-			r.leave(group[0])
+		r.runUntilBaking(v1, 1)
+		for _, h := range r.unexposed(v1)[:c.hosts/c.everyNth] {
+			r.leave(h)
 		}
 		ending, left := r.ending(v1), c.hosts/c.everyNth
 		if len(ending.Left) != left || int(ending.HealthyCount) != c.hosts-left || int(ending.AllCount) != c.hosts {
@@ -34,6 +34,25 @@ func TestHostsThatLeaveTheFleetLeaveTheRollout(t *testing.T) {
 		}
 		if !slices.ContainsFunc(r.Audit(), func(a *api.AuditRecord) bool { return strings.Contains(a.What, "stopped counting") }) {
 			t.Errorf("%+v: it is not on record", c)
+		}
+	}
+}
+
+func TestHostsThatLeaveAfterTheirSwitchStayInTheCount(t *testing.T) {
+	for _, c := range []struct{ hosts, wave, leavers int }{{10, 1, 1}, {10, 2, 1}, {30, 2, 10}, {400, 2, 3}} {
+		r := newRig(t, c.hosts, &api.Policy{WavesPercent: []float64{10, 100}, BakeMs: 5000})
+		r.land("c1")
+		r.untilWave(1)
+		first := r.Svc().Running()
+		r.runUntilBaking(first, c.wave)
+		for _, h := range r.exposed(first)[:c.leavers] {
+			r.leave(h)
+		}
+		if r.runFor(12 * time.Second); !first.Ending.GetLostHosts() || int(first.HostCount) != c.hosts {
+			t.Fatalf("%+v: it counted %d hosts, and ended with {%v}", c, first.HostCount, first.Ending)
+		}
+		if r.untilShipped("c1"); int(r.Svc().Latest().HostCount) != c.hosts-c.leavers {
+			t.Errorf("%+v: %v", c, r.Svc().Latest().Ending)
 		}
 	}
 }

@@ -45,17 +45,23 @@ func (r *rig) wantNoSuccess(of *api.Rollout) {
 	}
 }
 
-func TestAnOutageInAnyWaveNeedsNoOrderUnderIgnoreSilent(t *testing.T) {
+func TestAnOutageInAnyWaveCostsOneRolloutAndNeedsNoOrderUnderIgnoreSilent(t *testing.T) {
 	for size, place := range map[int]func(*host) bool{20: inRegionA, 10: inOneRack} {
 		for _, wave := range []int{1, 2} {
 			for _, withTheLeader := range []bool{false, true} {
 				r := settledRig(t, withBothRules(twoWaves()))
-				v1 := r.ship("v1")
-				r.runUntilBaking(v1, wave)
+				r.land("c1")
+				r.untilWave(1)
+				first := r.Svc().Running()
+				r.runUntilBaking(first, wave)
 				if r.setDead(true, place); withTheLeader {
 					r.elect()
 				}
-				if ending := r.ending(v1); len(ending.Ignored) != size || !strings.Contains(ending.Reason, "% of all 60") {
+				if r.runFor(12 * time.Second); !first.Ending.GetLostHosts() || r.Svc().Barred(first.Release.Build) != nil {
+					t.Fatalf("%d hosts were lost in wave %d, with the leader: %t; {%v}", size, wave, withTheLeader, first.Ending)
+				}
+				r.untilShipped("c1")
+				if ending := r.Svc().Latest().Ending; len(r.Svc().Rollouts) != 3 || len(ending.Ignored) != size || !strings.Contains(ending.Reason, "% of all 60") {
 					t.Errorf("%d hosts were lost in wave %d, with the leader: %t; %v", size, wave, withTheLeader, ending)
 				}
 			}
@@ -142,35 +148,29 @@ func TestARackThatDiesAsItSwitchesStaysInTheCount(t *testing.T) {
 	killer := r.Svc().Running()
 	r.runFor(time.Second)
 	r.setDead(true, inOneRack)
-	if r.runFor(time.Minute); killer.Ending != nil {
-		t.Fatal(killer.Ending)
-	}
-
-	// It makes way for another build, which is then the only one that may go on without the rack.
-	r.land("next")
-	if r.untilShipped("next"); !killer.Ending.LostHosts || len(r.Svc().Rollouts) != 3 {
+	if r.untilShipped("killer"); !killer.Ending.LostHosts || killer.HostCount != 60 || len(r.Svc().Rollouts) != 3 {
 		t.Errorf("%v, and %d rollouts in all", killer.Ending, len(r.Svc().Rollouts))
 	}
 }
 
-func TestTwoRolloutsInARowDoNotMakeWayForHostsThatTheirBuildsMayHaveKilled(t *testing.T) {
+func TestTwoRolloutsInARowThatLoseHostsStopTheTrain(t *testing.T) {
 	policy := withBothRules(twoWaves())
 	policy.DeadlineMs = 2_700_000
 	r := settledRig(t, policy)
 	killed := map[string]int{}
-	r.kills = func(_ *host, build string) bool {
+	r.kills = func(h *host, build string) bool {
 		if !is(commits(1, 6)...)(nil, build) {
 			return false
 		}
-		killed[build]++
-		return killed[build] <= 2
+		killed[h.serving.Rollout]++
+		return killed[h.serving.Rollout] <= 2
 	}
 	for _, id := range commits(1, 6) {
 		r.land(id)
 		r.runFor(30 * time.Second)
 	}
-	if len(killed) != 2 || r.Svc().Running() == nil {
-		t.Errorf("%d builds have had their try, and the last ended with {%v}", len(killed), r.Svc().Latest().Ending)
+	if len(killed) != 2 || r.Svc().FrozenBecause == "" || r.Svc().CommitByID("c1").Shipped != nil {
+		t.Errorf("there have been %d tries, and the last ended with {%v}", len(killed), r.Svc().Latest().Ending)
 	}
 }
 
@@ -182,7 +182,7 @@ func TestAHostOnWhichTheBuildFailedDoesNotLeaveWithItsRack(t *testing.T) {
 	r.runFor(2 * time.Second)
 	r.setDead(true, inOneRack)
 	r.elect()
-	if r.wantNoSuccess(v1); v1.HostCount != 51 {
+	if r.wantNoSuccess(v1); v1.HostCount != 60 {
 		t.Errorf("it counted %d hosts", v1.HostCount)
 	}
 }
@@ -255,7 +255,7 @@ func TestARegionBeyondTheRulesLimitIsWaitedFor(t *testing.T) {
 	r.runUntilBaking(running, 2)
 	r.setDead(true, inRegionA)
 	r.land("c2")
-	if r.runFor(time.Minute); running.Ending != nil || running.HostCount != 45 {
+	if r.runFor(time.Minute); running.Ending != nil || running.HostCount != 60 {
 		t.Fatal(running)
 	}
 	r.setDead(false, inRegionA)

@@ -179,6 +179,20 @@ func (t *Term) Unreturned(svc *state.Service, chosen func(*api.Release) bool) *r
 	return all
 }
 
+// MayServeUnheard returns the hosts that were told to run a release which has just been rolled back, and say nothing of the service. A
+// program goes on serving without its agent. Those that have been silent since before that release's rollout cannot have it.
+func (t *Term) MayServeUnheard(svc *state.Service) *roaring.Bitmap {
+	all := roaring.New()
+	for _, recall := range svc.Recalls {
+		if t.Now() < fleet.Millis(recall.DueFleetMs) {
+			unheard := roaring.AndNot(t.owingReturn(svc, recall), t.Reports.ReportingOn(svc.Name()))
+			accepted := fleet.Millis(svc.Rollout(recall.Rollout).GetAccepted().GetFleetMs())
+			all.Or(roaring.AndNot(unheard, t.presence.silent.joinedBy(unheard, accepted)))
+		}
+	}
+	return all
+}
+
 // Returning returns the hosts that say that they still serve one of the chosen releases, although it has been rolled back.
 func (t *Term) Returning(svc *state.Service, chosen func(*api.Release) bool) *roaring.Bitmap {
 	all := roaring.New()

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 const (
@@ -64,6 +66,17 @@ func (p *presence) darkPlaces() []place {
 		}
 	}
 	return p.dark
+}
+
+// inDarkPlaces returns the hosts whose silence a power cut would explain, since others beside them are silent and none reports.
+func (p *presence) inDarkPlaces() *roaring.Bitmap {
+	hosts := roaring.New()
+	for _, place := range p.darkPlaces() {
+		if fleet.Count(place.hosts) > 1 {
+			hosts.Or(place.hosts)
+		}
+	}
+	return hosts
 }
 
 func (p *presence) allCanaries() *roaring.Bitmap {

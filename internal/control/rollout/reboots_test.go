@@ -50,8 +50,8 @@ func TestAnEarlierBakeStandsUnlessTheBuildHasFailedThere(t *testing.T) {
 	}
 }
 
-func TestAWaveOfWhichMostHaveRebootedBakesAgain(t *testing.T) {
-	for rebooted, want := range map[int]bool{1: false, 3: false, 4: true, 6: true} {
+func TestAWaveWithMoreRebootsThanChanceExplainsBakesAgain(t *testing.T) {
+	for rebooted, want := range map[int]bool{1: false, 2: true, 3: true, 4: true, 6: true} {
 		r := newRig(t, 60, &api.Policy{WavesPercent: []float64{10, 50, 100}, BakeMs: 10_000})
 		v1 := r.ship("v1")
 		r.runUntilBaking(v1, 1)

@@ -200,7 +200,7 @@ func TestASuccessNamesEveryHostThatAnOrderKeptOutOfItsCount(t *testing.T) {
 	r.changeNode("h2", api.ChangeNodeRequest_ACTION_EXCLUDE)
 	v1 := r.ship("v1")
 	r.changeNode("h2", api.ChangeNodeRequest_ACTION_INCLUDE)
-	r.changeNode("h3", api.ChangeNodeRequest_ACTION_EXCLUDE)
+	r.Must(countOrder(&api.ChangeNodeRequest{Action: api.ChangeNodeRequest_ACTION_EXCLUDE, Name: "h3", Confirmed: true}))
 	if e := r.ending(v1); !slices.Equal(e.Excluded, []string{"h1", "h2", "h3"}) || !strings.Contains(e.Reason, "25.0% of all 4") {
 		t.Errorf("the ending is %v", e)
 	}

@@ -12,7 +12,7 @@ import (
 // bakesThatStand returns those of the hosts that have proved a bake from before a reboot, and need not serve another.
 //
 // One on which the release has failed must, since a disk that has gone back in time has the bake and not the failure. So must the hosts
-// of a wave of which most have rebooted: a build may take longer than a bake to bring its hosts down, and their second bake gives it
+// of a wave with more reboots than chance explains: a build may take longer than a bake to bring its hosts down, and their second bake gives it
 // time to show that on the later waves.
 func (p *progress) bakesThatStand(rebooted *roaring.Bitmap) *roaring.Bitmap {
 	standing := roaring.AndNot(rebooted, p.everFailed())
@@ -21,7 +21,7 @@ func (p *progress) bakesThatStand(rebooted *roaring.Bitmap) *roaring.Bitmap {
 	}
 	later := p.counted.Clone()
 	judge := func(wave *roaring.Bitmap) {
-		if n := int(wave.AndCardinality(rebooted)); n > 1 && 2*n > fleet.Count(wave) {
+		if n := int(wave.AndCardinality(rebooted)); n > max(1, fleet.Count(wave)/FlakyOneIn) {
 			standing.AndNot(wave)
 		}
 	}

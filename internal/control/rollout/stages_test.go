@@ -352,7 +352,7 @@ func TestARolloutEndsOnceItCountsNoHost(t *testing.T) {
 	rollout := r.Svc().Running()
 	for _, h := range r.hosts {
 		if h.dead = h.Region == "c"; h.dead {
-			retire := &api.ChangeNodeRequest{Name: h.Name, Action: api.ChangeNodeRequest_ACTION_EXCLUDE, Reason: "lost"}
+			retire := &api.ChangeNodeRequest{Name: h.Name, Action: api.ChangeNodeRequest_ACTION_EXCLUDE, Reason: "lost", Confirmed: true}
 			r.Must(&api.Command{By: "ann", Kind: &api.Command_ChangeNode{ChangeNode: retire}})
 		}
 	}

@@ -42,14 +42,6 @@ func (w *stopwatch) since(host uint32) time.Duration {
 	return w.started
 }
 
-// lastJoined returns when the last of those hosts that are in the set joined it.
-func (w *stopwatch) lastJoined(among *roaring.Bitmap) (at time.Duration) {
-	for host := range roaring.Values(roaring.And(among, w.hosts)) {
-		at = max(at, w.since(host))
-	}
-	return at
-}
-
 // joinedBy returns those of some hosts that have been in the set since a certain time, or for longer.
 func (w *stopwatch) joinedBy(among *roaring.Bitmap, at time.Duration) *roaring.Bitmap {
 	found := roaring.New()

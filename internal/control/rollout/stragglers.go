@@ -65,7 +65,7 @@ func (p *progress) timeStragglers() {
 		staying = roaring.AndNot(roaring.And(ignored, present), failing)
 	}
 	policy := p.svc.Spec.Policy
-	room := fleet.MayIgnoreSlow(policy, fleet.Count(p.countable), fleet.Count(fleet.Hosts(p.IgnoredHosts)))
+	room := p.svc.MayIgnoreSlow(p.countable, fleet.Count(fleet.Hosts(p.IgnoredHosts)))
 	s.toIgnore = fleet.FirstHosts(staying, room)
 	farBehind := s.behind.joinedBy(roaring.AndNot(behind, staying), p.Now()-fleet.Millis(policy.IgnoreSlow.GetAfterMs()))
 	s.toIgnore.Or(fleet.FirstHosts(farBehind, room-fleet.Count(s.toIgnore)))

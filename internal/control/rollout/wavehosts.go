@@ -17,17 +17,22 @@ import (
 //
 // One host can join a wave without chooseWaveHosts. When the build has failed on a single host, finishWave may add one of
 // secondHosts to see whether it fails there too, or one of hostsToWiden. A rule that must keep hosts out of early waves belongs there as well.
+// So does chooseFirstRack, after a loss of hosts.
 
 // chooseWaveHosts picks up to n more hosts for an early wave, from those that hold the build. Hosts on which the stable
 // build keeps failing would show nothing about the new one, so they are left for later if there are enough others.
 // But those that are down go first under rollout.max_unavailable, since no other host may switch until they are up again. They
 // do so in an incident too, when a healthy program that is replaced may not come back.
 func (p *progress) chooseWaveHosts(n int) *roaring.Bitmap {
+	return p.chooseWaveHostsAmong(p.holding, n)
+}
+
+func (p *progress) chooseWaveHostsAmong(holding *roaring.Bitmap, n int) *roaring.Bitmap {
 	hosts := roaring.New()
 	if p.Previous != nil && (fleet.BoundsSwitching(p.Policy) || p.svc.Incident(api.Incident_KIND_PROGRAMS) != nil) {
-		hosts = p.spreadOverRacks(roaring.And(p.holding, p.down()), n)
+		hosts = p.spreadOverRacks(roaring.And(holding, p.down()), n)
 	}
-	for _, eligible := range []*roaring.Bitmap{roaring.AndNot(p.holding, p.evidence.flaky), p.holding} {
+	for _, eligible := range []*roaring.Bitmap{roaring.AndNot(holding, p.evidence.flaky), holding} {
 		hosts.Or(p.spreadOverRacks(roaring.AndNot(eligible, hosts), n-fleet.Count(hosts)))
 	}
 	return hosts

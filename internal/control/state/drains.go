@@ -10,7 +10,7 @@ import (
 
 func (s nodeEffects) StoppedMostlyBy(hosts *roaring.Bitmap) (names []string) {
 	for _, svc := range s.Services() {
-		if svc.IsMostlyDrainedWith(hosts) {
+		if svc.IsMostlyDrainedWith(hosts) || svc.Name() != fleet.AgentService && svc.BreaksFloor(hosts) {
 			names = append(names, svc.Name())
 		}
 	}

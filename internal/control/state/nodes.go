@@ -56,11 +56,15 @@ func (s nodeEffects) CheckNoLastCopy(n *api.Node) error {
 
 func (s nodeEffects) LosingMostTo(hosts *roaring.Bitmap) (names []string) {
 	for _, svc := range s.Services() {
-		if !svc.Deleted && svc.ExcludesMost(hosts) {
+		if svc.BreaksFloor(hosts) {
 			names = append(names, svc.Name())
 		}
 	}
 	return names
+}
+
+func (s nodeEffects) WaiveFloor(hosts *roaring.Bitmap) {
+	s.changeEach(func(svc *Service) bool { return svc.editTrack().WaiveFloor(hosts) })
 }
 
 func (s nodeEffects) Uncount(hosts *roaring.Bitmap) {

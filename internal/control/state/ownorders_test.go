@@ -88,7 +88,9 @@ func TestAccessThatWouldMisnameOrLockOutPeopleIsRefused(t *testing.T) {
 func TestAHostThatIsPutBackCountsInTheRunningRolloutAgain(t *testing.T) {
 	l := New(t, 3, nil)
 	change := func(name string, action api.ChangeNodeRequest_Action) uint32 {
-		l.Must(&api.Command{By: "ann", Kind: &api.Command_ChangeNode{ChangeNode: &api.ChangeNodeRequest{Name: name, Action: action, Reason: "r"}}})
+		l.Must(&api.Command{By: "ann", Kind: &api.Command_ChangeNode{ChangeNode: &api.ChangeNodeRequest{
+			Name: name, Action: action, Reason: "r", Confirmed: action == api.ChangeNodeRequest_ACTION_EXCLUDE,
+		}}})
 		return l.Svc().Running().GetHostCount()
 	}
 	change("h2", api.ChangeNodeRequest_ACTION_EXCLUDE)

@@ -116,7 +116,9 @@ func TestExcludingAHostDoesNotHideItsLostLabels(t *testing.T) {
 		l.Must(order)
 		certified = l.Node("h1")
 	})
-	if l.Must(change("h1", api.ChangeNodeRequest_ACTION_EXCLUDE)); l.LostLabels(certified).GetSetLabels()["tier"] != "db" {
+	exclusion := change("h1", api.ChangeNodeRequest_ACTION_EXCLUDE)
+	exclusion.GetChangeNode().Confirmed = true
+	if l.Must(exclusion); l.LostLabels(certified).GetSetLabels()["tier"] != "db" {
 		t.Error("the host would get its old labels back")
 	}
 }

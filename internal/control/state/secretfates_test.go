@@ -271,10 +271,12 @@ func TestANewSecretDoesNotHideWhichHostsAnEarlyWaveHad(t *testing.T) {
 		spec.Policy.WavesPercent = []float64{30, 100}
 		spec.Policy.IgnoreSilent = &api.IgnoreSilent{AfterMs: 600_000, Max: &api.Amount{Hosts: 1}}
 	})
-	l.Must(fail(baking(l, "v2"), api.Cause_CAUSE_STALLED))
+	stall := fail(baking(l, "v2"), api.Cause_CAUSE_STALLED)
+	stall.GetFail().LostHosts, stall.GetFail().FailedHosts = true, l.Svc().WaveHosts
+	l.Must(stall)
 	l.Must(setSecret("main", "main-2"))
-	if settingsOpened(l); l.Svc().EarlyWaves.GetBuild() != BuildID("v2") {
-		t.Errorf("the early waves are %v", l.Svc().EarlyWaves)
+	if settingsOpened(l); l.Svc().Stages[0].HostLoss.GetBuild() != BuildID("v2") || l.Svc().Running().FollowsLossIn != "" {
+		t.Errorf("the loss is %v", l.Svc().Stages[0].HostLoss)
 	}
 }
 

@@ -147,5 +147,5 @@ func (tr Editor) Clear() {
 	tr.DeferredHosts, tr.DrainedHosts, tr.GrantedHosts, tr.MovedHosts = nil, nil, nil, nil
 	tr.Restart = nil
 	tr.DueRollback, tr.Lingering = nil, nil
-	tr.Changes, tr.Recalls, tr.Turns, tr.EarlyWaves, tr.Pins = nil, nil, nil, nil, nil
+	tr.Changes, tr.Recalls, tr.Turns, tr.WaivedHosts, tr.Pins = nil, nil, nil, nil, nil
 }

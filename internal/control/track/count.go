@@ -49,7 +49,7 @@ func (tr Editor) divideCount(hosts *roaring.Bitmap) {
 	r, silent := tr.Running(), tr.ignoredAmong(hosts)
 	counted := roaring.AndNot(hosts, silent)
 	if r.HostNotes.GetSlow() != nil {
-		room := fleet.MayIgnoreSlow(tr.Spec.Policy, int(hosts.GetCardinality()), int(silent.GetCardinality()))
+		room := tr.MayIgnoreSlow(hosts, fleet.Count(silent))
 		slow := fleet.FirstHosts(roaring.And(counted, fleet.Hosts(r.HostNotes.Slow)), room)
 		counted.AndNot(slow)
 		editNotes(r).Slow = fleet.EncodeIfAny(slow)
@@ -75,7 +75,7 @@ func (tr *Track) ignoredAmong(hosts *roaring.Bitmap) *roaring.Bitmap {
 	if tr.IgnoredHosts == nil {
 		return roaring.New()
 	}
-	return fleet.FirstHosts(roaring.And(hosts, fleet.Hosts(tr.IgnoredHosts)), fleet.MayIgnore(tr.Spec.Policy, int(hosts.GetCardinality())))
+	return fleet.FirstHosts(roaring.And(hosts, fleet.Hosts(tr.IgnoredHosts)), tr.MayIgnoreSilent(hosts))
 }
 
 // ignoreHosts replaces the hosts that are out of the count for their silence, in the running rollout too.

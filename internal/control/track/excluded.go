@@ -15,15 +15,6 @@ func (tr *Track) excludedIn(stage int) *roaring.Bitmap {
 	return roaring.And(roaring.FastOr(tr.registry.Excluded(), tr.Drained(), tr.Pinned()), tr.HostsPlacedIn(stage))
 }
 
-// ExcludesMost reports whether excluding some hosts would leave fewer to count than before, and under half of the service's.
-func (tr *Track) ExcludesMost(hosts *roaring.Bitmap) bool {
-	if !tr.Members().Intersects(hosts) {
-		return false
-	}
-	all, countable := roaring.AndNot(tr.Members(), tr.outOfCountAsCanaries()), tr.Countable()
-	return countable.Intersects(hosts) && 2*roaring.AndNot(countable, hosts).GetCardinality() < all.GetCardinality()
-}
-
 // nameUncounted adds to a success the hosts that a rule, an order or their leaving kept out of its count. After each kind it gives
 // the share of healthy hosts among all that have been named so far.
 func (tr *Track) nameUncounted(r *api.Rollout, ending *api.Ending) {

@@ -17,6 +17,7 @@ func editNotes(r *api.Rollout) *api.HostNotes {
 	old := r.HostNotes
 	r.HostNotes = &api.HostNotes{
 		Slow: old.GetSlow(), Left: old.GetLeft(), Failed: old.GetFailed(), Victims: old.GetVictims(), FinishedWaves: slices.Clip(old.GetFinishedWaves()),
+		SilentBeforeSwitch: old.GetSilentBeforeSwitch(),
 	}
 	return r.HostNotes
 }
@@ -24,7 +25,7 @@ func editNotes(r *api.Rollout) *api.HostNotes {
 // noteHosts takes the leader's notes about the hosts of the running rollout, and changes its count to match.
 func (tr Editor) noteHosts(notes *api.HostNotes) error {
 	r := tr.Running()
-	sets, err := fleet.DecodeHostSets(notes.Slow, notes.Left, notes.Failed, notes.Victims)
+	sets, err := fleet.DecodeHostSets(notes.Slow, notes.Left, notes.Failed, notes.Victims, notes.SilentBeforeSwitch)
 	if err != nil {
 		return rejection.Invalidf("%v", err)
 	} else if r == nil || !tr.registry.NotesHosts() {
@@ -40,6 +41,9 @@ func (tr Editor) noteHosts(notes *api.HostNotes) error {
 	kept := editNotes(r)
 	kept.Slow, kept.Left = fleet.EncodeIfAny(sets[0]), fleet.EncodeIfAny(roaring.Or(fleet.Hosts(kept.Left), left))
 	kept.Failed, kept.Victims = fleet.EncodeIfAny(sets[2]), fleet.EncodeIfAny(sets[3])
+	if notes.SilentBeforeSwitch != nil {
+		kept.SilentBeforeSwitch = fleet.EncodeHosts(sets[4])
+	}
 	tr.divideCount(roaring.AndNot(countable, left))
 
 	if !left.IsEmpty() {

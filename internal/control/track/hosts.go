@@ -24,6 +24,7 @@ func (tr *Track) Members() *roaring.Bitmap {
 			mayBeCanary := member && fleet.MayBeCanary(tr.Spec, n)
 			mustChoose = mustChoose || mayBeCanary || tr.mayBeCanaries.Contains(n.Number)
 			members.Mark(tr.mayBeCanaries, n.Number, mayBeCanary)
+			members.Mark(tr.labelledCanaries, n.Number, member && fleet.IsCanaryByLabel(tr.Spec, n))
 		}
 	}
 	if mustChoose {
@@ -54,7 +55,7 @@ func (tr *Track) nodesNewTo() []*api.Node {
 // CopyHostsOf copies which hosts another track has found to be its own, which saves matching them all again.
 func (tr Editor) CopyHostsOf(other *Track) {
 	tr.members, tr.canaries, tr.membersVersion = other.members.Clone(), other.canaries.Clone(), other.membersVersion
-	tr.mayBeCanaries, tr.selected = other.mayBeCanaries.Clone(), nil
+	tr.mayBeCanaries, tr.labelledCanaries, tr.selected = other.mayBeCanaries.Clone(), other.labelledCanaries.Clone(), nil
 	for _, hosts := range other.selected {
 		tr.selected = append(tr.selected, hosts.Clone())
 	}
@@ -63,7 +64,7 @@ func (tr Editor) CopyHostsOf(other *Track) {
 // forgetMembers makes the next call of Members match every host against the service file again.
 func (tr Editor) forgetMembers() {
 	tr.members, tr.canaries, tr.membersVersion = roaring.New(), roaring.New(), 0
-	tr.mayBeCanaries, tr.selected = roaring.New(), nil
+	tr.mayBeCanaries, tr.labelledCanaries, tr.selected = roaring.New(), roaring.New(), nil
 	for range tr.Spec.GetStages() {
 		tr.selected = append(tr.selected, roaring.New())
 	}

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/members"
 	"github.com/fleetwave/fleetwave/internal/control/rejection"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/lists"
@@ -33,6 +34,8 @@ func (tr Editor) pin(by string, req *api.PinRequest) error {
 			fleet.FirstNames(tr.registry.HostNames(tried)), tr.Name())
 	} else if err := tr.checkMayPin(hosts, subject); err != nil {
 		return err
+	} else if tr.BreaksFloor(hosts) && !req.Confirmed {
+		return members.NeedsConfirming(tr.Name())
 	}
 	var added []*api.Pin
 	fresh, waiting := roaring.AndNot(hosts, tr.pinnedOrWaiting()), tr.offStable()
@@ -56,7 +59,9 @@ func (tr Editor) pin(by string, req *api.PinRequest) error {
 	for _, pin := range tr.Pins {
 		pin.Leaving = fleet.EncodeIfAny(roaring.AndNot(fleet.Hosts(pin.Leaving), hosts))
 	}
-	tr.Pins = append(tr.Pins, added...)
+	if tr.Pins = append(tr.Pins, added...); req.Confirmed {
+		tr.WaiveFloor(hosts)
+	}
 	tr.holdWaitingPins()
 	for _, pin := range added {
 		tr.announcePin("hosts.pinned", tr.DescribePin(pin, fleet.Hosts(pin.Hosts)))

@@ -54,7 +54,7 @@ func WaveSize(r *api.Rollout, wave int) int {
 	}
 	// The small subtraction keeps 7% of 100 from rounding up to 8.
 	size := math.Ceil(r.Policy.WavesPercent[wave]*float64(r.HostCount)/100 - 1e-9)
-	return min(max(1, int(size)), Needed(r))
+	return min(max(1, int(size), int(r.FirstRackSize)), Needed(r))
 }
 
 // OpenWave returns the newest wave, or nil.
@@ -162,6 +162,8 @@ func (tr *Track) newRollout(by string, step Step) (*api.Rollout, error) {
 	} else if counted.IsEmpty() && !tr.isNewShard() {
 		return nil, rejection.Conflictf("no host matches %s%s: enrol some, or change `hosts` in its service file",
 			tr.Name(), fleet.Suffix(" in stage ", stageName))
+	} else if why := tr.WhyStageIsBelowFloor(stage); why != "" {
+		return nil, rejection.Conflictf("no rollout of %s could succeed: %s", tr.Name(), why)
 	}
 	release.Rollout = tr.NewRolloutID(release.Build)
 	return &api.Rollout{
@@ -210,16 +212,24 @@ func (tr *Track) WorseWithoutControl(r *api.Rollout) (stalled []*api.Rollout) {
 
 // keepControl gives such a rollout a first wave of half of the hosts, if it would otherwise have no control either and there is time.
 func (tr *Track) keepControl(r *api.Rollout) {
+	if tr.WorseWithoutControl(r) != nil {
+		addEarlyWave(r, 50)
+	}
+}
+
+// addEarlyWave gives a new rollout a first wave of some share, if it has only one wave and there is time.
+func addEarlyWave(r *api.Rollout, percent float64) {
 	const bakesNeeded = 3 // One for each wave, and as much again for the starts and the verdicts.
-	if len(r.Policy.WavesPercent) == 1 && bakesNeeded*fleet.Millis(r.Policy.BakeMs) < fleet.TimeAllowed(r.Policy) && tr.WorseWithoutControl(r) != nil {
+	if len(r.Policy.WavesPercent) == 1 && bakesNeeded*fleet.Millis(r.Policy.BakeMs) < fleet.TimeAllowed(r.Policy) {
 		r.Policy = fleet.ShallowCopy(r.Policy)
-		r.Policy.WavesPercent = []float64{50, 100}
+		r.Policy.WavesPercent = []float64{percent, 100}
 	}
 }
 
 // AddRollout makes a rollout the running one. No other may be running.
 func (tr Editor) AddRollout(r *api.Rollout) {
 	tr.keepControl(r)
+	tr.followHostLoss(r)
 	tr.Rollouts, tr.PolicyWithLogins = append(tr.Rollouts, r), nil
 	tr.endLingering()
 	tr.HideLogins(r)
@@ -277,10 +287,11 @@ func (tr Editor) openWave(open *api.OpenWave) error {
 	if err != nil {
 		return err
 	}
-	added, err := fleet.DecodeHosts(open.AddHosts)
+	sets, err := fleet.DecodeHostSets(open.AddHosts, open.SilentHosts)
 	if err != nil {
 		return rejection.Invalidf("%v", err)
 	}
+	added := sets[0]
 
 	switch wave := int(open.Wave); {
 	case InLastWave(r) || wave < len(r.Waves)-1 || wave > len(r.Waves):
@@ -295,11 +306,15 @@ func (tr Editor) openWave(open *api.OpenWave) error {
 			return err
 		}
 		if wave == 0 {
+			r.FirstRackSize = open.RackSize
 			tr.beginTurns(r)
 			tr.narrowTurns(r)
 		} else if tr.registry.NotesHosts() {
 			notes := editNotes(r)
 			notes.FinishedWaves = append(notes.FinishedWaves, tr.WaveHosts)
+		}
+		if open.SilentHosts != nil {
+			editNotes(r).SilentBeforeSwitch = fleet.EncodeHosts(sets[1])
 		}
 		r.Waves = append(r.Waves, &api.Wave{Size: uint32(WaveSize(r, wave)), Opened: tr.registry.Now()})
 		tr.recordBaseline(open.Baseline)
@@ -314,12 +329,6 @@ func (tr Editor) openWave(open *api.OpenWave) error {
 		wave := OpenWave(r)
 		tr.WaveHosts = fleet.EncodeHosts(added)
 		wave.ExtraHosts = max(wave.Size, uint32(added.AndCardinality(fleet.Hosts(r.CountedHosts)))) - wave.Size
-	}
-	if r.StageIndex == 0 && r.Release.Build != tr.Stable().GetBuild() {
-		tr.EarlyWaves = nil
-		if !InLastWave(r) && r.Policy.IgnoreSilent != nil {
-			tr.EarlyWaves = &api.EarlyWaves{Build: r.Release.Build, Hosts: tr.WaveHosts}
-		}
 	}
 	return nil
 }
@@ -355,6 +364,9 @@ func (tr Editor) succeed(cmd *api.Command, success *api.Succeed) error {
 	if !InLastWave(r) || healthy < Needed(r) {
 		return rejection.Conflictf("rollout %s has %d hosts proven healthy in wave %d, and needs %d in the last",
 			r.Id, healthy, len(r.Waves), Needed(r))
+	}
+	if why := tr.WhyBelowFloor(r); why != "" {
+		return rejection.Conflictf("rollout %s cannot succeed: %s", r.Id, why)
 	}
 	if err := tr.finishBake(r, success.Findings); err != nil {
 		return err
@@ -420,11 +432,12 @@ func (tr Editor) fail(cmd *api.Command, failure *api.Fail) error {
 		tr.editBranch().BeginIncidentOn(hosts, failure.Reason)
 		tr.followRotationThroughIncident(r)
 	case cause == api.Cause_CAUSE_STALLED && (opened || r.HostCount == 0), cause == api.Cause_CAUSE_DEADLINE && tr.registry.FleetTime() >= GiveUpAt(r):
+		if failure.LostHosts && err == nil {
+			addVictims(r, hosts)
+		}
 		tr.EndRolledBack(cmd.Decided, cause, failure.Reason)
 		r.Ending.FailedOnlyUnderTraffic, r.Ending.WorseWithoutControl = failure.FailedOnlyUnderTraffic, failure.WorseWithoutControl
-		if r.Ending.LostHosts = failure.LostHosts; failure.LostHosts && r.StageIndex == 0 && err == nil {
-			tr.EarlyWaves = &api.EarlyWaves{Build: r.Release.Build, Hosts: fleet.EncodeIfAny(hosts)}
-		}
+		r.Ending.LostHosts = failure.LostHosts
 		if failure.Repeatable && cause == api.Cause_CAUSE_DEADLINE {
 			tr.giveWay(r)
 		}
@@ -467,6 +480,7 @@ func (tr Editor) end(ending *api.Ending) {
 	r := tr.Running()
 	ending.Ended, ending.Decided = tr.registry.Now(), cmp.Or(ending.Decided, tr.registry.Now())
 	tr.endSingleRun(ending)
+	tr.noteHostLoss(r, ending)
 	r.Ending, r.ExcludedHosts, r.HostNotes = ending, nil, nil
 	r.CountedHosts, r.CanaryHosts, r.IgnoredHosts, tr.WaveHosts, tr.UncountedHosts = nil, nil, nil, nil, nil
 	if !TakingTurnsBack(tr.Turns) {

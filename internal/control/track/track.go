@@ -34,6 +34,8 @@ type Track struct {
 	membersVersion    uint64
 	// mayBeCanaries has the members from which the canaries are chosen.
 	mayBeCanaries *roaring.Bitmap
+	// labelledCanaries are canaries whenever they are not excluded.
+	labelledCanaries *roaring.Bitmap
 	// selected has, for each stage, the members whose labels put them there. It is as recent as members.
 	selected []*roaring.Bitmap
 

@@ -297,7 +297,7 @@ func (tr Editor) prepareTryout(t *api.TryoutRecord, cmd *api.Command) error {
 func (tr Editor) placeTryout(t *api.TryoutRecord, hosts *roaring.Bitmap) error {
 	// Beside its pin's, a tryout has two assignments, with up to three releases each.
 	asPins := len(tr.Pins) + 1 + 2*(len(tr.openTryoutsBut(t.Tryout.Ref))+1)
-	if len(tr.Pins) >= maxPins || fleet.Count(hosts) > tr.roomForTryout(t.Tryout.Ref) {
+	if len(tr.Pins) >= maxPins || fleet.Count(hosts) > tr.roomForTryout(t.Tryout.Ref) || tr.BreaksFloor(hosts) {
 		return fmt.Errorf("%s has too many pins, or too few hosts, to spare %d", tr.Name(), fleet.Count(hosts))
 	} else if err := cmp.Or(tr.checkMayPin(hosts, "its hosts"), tr.checkRoomForPins(tr.Spec, asPins)); err != nil {
 		return err

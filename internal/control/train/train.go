@@ -190,6 +190,8 @@ func (t *Train) lacksHosts(svc *state.Service, stage int, orBlocked bool) rollou
 		return rollout.Waitf("a host to match the stage")
 	case svc.CountedIn(stage).IsEmpty():
 		return rollout.Waitf("a host to match the service")
+	case svc.WhyStageIsBelowFloor(stage) != "":
+		return rollout.Waitf("more hosts to count, since %s", svc.WhyStageIsBelowFloor(stage))
 	case shortage != "":
 		// Without enough hosts for a success, the others would only switch, wait for the deadline, and switch back.
 		return rollout.Waitf("hosts to return or be excluded: %s", shortage)
@@ -266,9 +268,6 @@ func (t *Train) departWithCommit(svc *state.Service, waiting []*judge.Entry) rol
 	if pause := pauseBeforeRetry(svc, chosen.Build); t.Now() < pause.Ends {
 		return rollout.Decision{Wait: pause}
 	}
-	if held := t.MayHaveSilenced(svc, chosen.Build); held.What != "" {
-		return rollout.Decision{Wait: held}
-	}
 	if svc.Spec.Policy.Canary != nil && chosen.Status != judge.Passed {
 		pick = &api.Pick{Seq: pick.Seq, Because: pick.Because + "; no live canary could try it, so only its waves will"}
 	}
@@ -340,9 +339,9 @@ func (t *Train) hostShortageIn(svc *state.Service, stage int, orBlocked bool) st
 	silent, blocked := roaring.AndNot(counted, t.Reports.Present()), roaring.New()
 	if orBlocked && !t.Reports.Hosts(svc.Name(), api.Fact_KIND_BLOCKED, "").IsEmpty() {
 		blocked = roaring.And(counted, t.Reports.Hosts(svc.Name(), api.Fact_KIND_BLOCKED, ""))
-		countable := fleet.Count(roaring.And(svc.Countable(), svc.HostsIn(stage)))
+		countable := roaring.And(svc.Countable(), svc.HostsIn(stage))
 		// The rule ignore_slow will take some out of the count, once the others have started the build.
-		blocked.AndNot(fleet.FirstHosts(blocked, fleet.MayIgnoreSlow(svc.Spec.Policy, countable, countable-fleet.Count(counted))))
+		blocked.AndNot(fleet.FirstHosts(blocked, svc.MayIgnoreSlow(countable, fleet.Count(countable)-fleet.Count(counted))))
 	}
 	stranded := roaring.AndNot(roaring.And(counted, t.Tracker(svc.Name()).StrandedHosts()), silent)
 	able, needed := fleet.Count(counted)-fleet.Count(silent)-fleet.Count(blocked)-fleet.Count(stranded), fleet.Count(counted)-fleet.MayBeMissing(fleet.Count(counted))

@@ -49,5 +49,6 @@ func (m *Machine) cancelsStop() bool {
 // isStopping is api.Fact_KIND_STOPPING.
 func (m *Machine) isStopping() bool {
 	drains := m.assigned.Group == fleet.DrainedGroup && (m.supervisor == nil || len(m.supervisor.Programs) > 0)
-	return drains || m.serving().GetStopAnnouncedNs() != 0
+	hasLeft := !fleet.Member(m.goal, m.Host) && len(m.supervisor.GetPrograms()) > 0
+	return drains || hasLeft || m.serving().GetStopAnnouncedNs() != 0
 }

@@ -22,8 +22,19 @@ func (r *record) ignoredHostsWereSilent(o *rollout) {
 		i := slices.IndexFunc(hosts, func(h *instance) bool { return h.Name == name })
 		if i < 0 || !r.mayHaveBeenUnheardFor(hosts[i], millis(rule.AfterMs), o) {
 			r.violation("P6", "rollout %s leaves %s out of the count, which had not been silent for %v", o.Id, name, millis(rule.AfterMs))
+		} else if r.wasLostAfterItsSwitch(hosts[i], o) {
+			r.violation("P6", "rollout %s leaves %s out of the count, which fell silent after it had started the build", o.Id, name)
 		}
 	}
+}
+
+// wasLostAfterItsSwitch reports whether a host started a rollout's new build, and had been out of reach for some time when that ended.
+func (r *record) wasLostAfterItsSwitch(h *instance, o *rollout) bool {
+	started := slices.ContainsFunc(h.processes, func(p *process) bool {
+		return p.Build == o.build() && o.ordered < p.started && p.started < o.ended
+	})
+	wasHeard := r.ever(o.ended-reconnectTime, o.ended, func(t moment) bool { return r.connected(h, t) })
+	return started && !wasHeard && o.build() != o.Previous.GetBuild()
 }
 
 // mayHaveBeenUnheardFor reports whether a host was out of reach for some time on end, until the rollout had been ordered or later.

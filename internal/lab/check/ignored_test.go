@@ -30,3 +30,12 @@ func TestASuccessMayLeaveOutOnlyAHostThatItsRuleIgnores(t *testing.T) {
 		}
 	}
 }
+
+func TestASuccessMayNotLeaveOutAHostThatWasLostAfterItsSwitch(t *testing.T) {
+	s := newStory().ship(10, "new").runs(11, "new", h1).runs(11, "new", h2).fault(15, 100, scenario.Kill, scenario.Host, h2)
+	s.rollouts["new"].HostCount, s.rollouts["new"].Policy.IgnoreSilent = 1, &api.IgnoreSilent{AfterMs: 20_000, Max: &api.Amount{Percent: 50}}
+	s.ends(45, "new", &api.Ending{Outcome: api.Outcome_OUTCOME_SUCCEEDED, HealthyCount: 1, Ignored: []string{h2}})
+	if got := strings.Join(s.judge().Violations, "; "); !strings.Contains(got, "after it had started the build") {
+		t.Errorf("the violations are %q", got)
+	}
+}

@@ -89,6 +89,7 @@ func (w *run) someCountedHost() *host {
 // orderCount gives an order to every controller that believes that it leads.
 func (w *run) orderCount(change *api.ChangeNodeRequest) {
 	change.Reason = "an outage"
+	w.confirmedAnExclusion = w.confirmedAnExclusion || change.Confirmed
 	for _, h := range w.hosts {
 		h.orderedOut = h.orderedOut || change.Action == api.ChangeNodeRequest_ACTION_EXCLUDE && fleet.Selects(change.Hosts, h.Node)
 	}
@@ -118,12 +119,13 @@ func (c *checker) checkUncounted(r *api.Rollout) []string {
 			w.violate("P6", "rollout %s calls %s slow, which had started its build after %v", r.Id, start.where, start.began-seen.acceptedAt)
 		}
 	}
-	for _, name := range e.Ignored {
-		// A stolen relay can say that a host was healthy, and then silence it.
-		if h := w.hostNamed[name]; h.misreportedAt == 0 && c.diedAsItSwitched(h, r) {
-			w.violate("P6", "rollout %s did not count %s, which went down while it was starting the build", r.Id, name)
+	for _, name := range slices.Concat(e.Ignored, e.Left) {
+		// A stolen relay can hide that its own hosts have asked for permits.
+		if h := w.hostNamed[name]; h.misreportedAt == 0 && c.diedAfterItsSwitch(h, r) {
+			w.violate("P6", "rollout %s did not count %s, which went down after it had started the build", r.Id, name)
 		}
 	}
+	c.checkFloor(r)
 	uncounted := slices.Concat(e.Ignored, e.Slow, e.Excluded)
 	if all := int(r.HostCount) + len(e.Canaries) + len(uncounted); int(e.AllCount) != all {
 		w.violate("P6", "rollout %s gives its share of %d hosts, and there were %d", r.Id, e.AllCount, all)
@@ -134,11 +136,29 @@ func (c *checker) checkUncounted(r *api.Rollout) []string {
 	return uncounted
 }
 
-// diedAsItSwitched reports whether a host is down, having started a rollout's build and never served it.
-func (c *checker) diedAsItSwitched(h *host, r *api.Rollout) bool {
-	started := slices.ContainsFunc(c.w.source.buildOf[r.Release.Build].starts, func(s *attempt) bool { return s.rollout == r.Id && s.where == h.Name })
-	served := slices.ContainsFunc(c.periods[h], func(p period) bool { return p.release == r.Release.Id })
-	return started && !served && !h.Programs.Running() && c.w.now() > slices.Max(c.cutAt[h.Name])+2*fleet.ReportLife
+func (c *checker) hasStarted(h *host, r *api.Rollout) bool {
+	return slices.ContainsFunc(c.w.source.buildOf[r.Release.Build].starts, func(s *attempt) bool { return s.rollout == r.Id && s.where == h.Name })
+}
+
+// diedAfterItsSwitch reports whether a host has been down since it started a rollout's build, for long enough that the leader knows.
+func (c *checker) diedAfterItsSwitch(h *host, r *api.Rollout) bool {
+	return c.hasStarted(h, r) && !h.Programs.Running() && c.w.now() > slices.Max(c.cutAt[h.Name])+2*fleet.ReportLife
+}
+
+// checkFloor requires a success to count half of the hosts that no confirmed order has named. It takes those from the world and the orders.
+func (c *checker) checkFloor(r *api.Rollout) {
+	w, all := c.w, 0
+	if !w.has[LostHosts] || w.has[Pins] || w.has[Tryouts] || fleet.IsRestart(r) || w.confirmedAnExclusion {
+		return
+	}
+	for _, h := range w.hosts {
+		if !h.isCanary() {
+			all++
+		}
+	}
+	if 2*int(r.HostCount) < all {
+		w.violate("P6", "rollout %s succeeded on %d of %d hosts, and no order has allowed that", r.Id, r.HostCount, all)
+	}
 }
 
 // loseHostsInTurn ships one build through each kind of trouble, in a fleet that has no other.
@@ -165,10 +185,15 @@ func (w *run) shipSound() func() *api.Rollout {
 	b := w.source.buildByHand(nil)
 	w.people.publish(&api.RegisterBuildRequest{Build: b.id})
 	w.pass(time.Second)
-	w.people.order(&api.Command{Kind: &api.Command_StartRollout{StartRollout: &api.StartRolloutRequest{Build: b.id, DespiteFreeze: true}}})
+	return w.shipByHand(b.id, "")
+}
+
+// shipByHand is shipSound for a build that is there already, and may have had an earlier rollout.
+func (w *run) shipByHand(build, earlier string) func() *api.Rollout {
+	w.people.order(&api.Command{Kind: &api.Command_StartRollout{StartRollout: &api.StartRolloutRequest{Build: build, DespiteFreeze: true}}})
 	return func() *api.Rollout {
 		all := w.service().Rollouts
-		if i := slices.IndexFunc(all, func(r *api.Rollout) bool { return r.Release.Build == b.id }); i >= 0 {
+		if i := slices.IndexFunc(all, func(r *api.Rollout) bool { return r.Release.Build == build && r.Id != earlier }); i >= 0 {
 			return all[i]
 		}
 		return nil
@@ -216,7 +241,6 @@ func (w *run) demandThatBakesStand() {
 func (w *run) demandShippingWithoutARegion() {
 	region := pick(w, w.relays).Region
 	rollout := w.shipSound()
-	// Hosts that are lost as they switch stay in the count, and those of a rollout by hand are waited for.
 	wave := 1 + w.Random.IntN(2)
 	starting := func(h *host) bool {
 		assigned := fleet.Assign(w.service().Goal, h.Node).Release
@@ -229,12 +253,28 @@ func (w *run) demandShippingWithoutARegion() {
 	what, undo := w.loseRegion(region)
 	if w.pass(ignoreAfter); w.spec.Policy.IgnoreSilent == nil {
 		w.orderCount(&api.ChangeNodeRequest{Action: api.ChangeNodeRequest_ACTION_EXCLUDE, Hosts: inRegions(region), Confirmed: true})
+	} else {
+		rollout = w.demandASecondTry(rollout, what)
 	}
 	w.demandEnding(rollout, true, what)
 	undo()
 	w.demand("P6", "the region is back", servingWithin, "is still out of the count", func(h *host) bool {
 		return h.isCanary() || w.service().Counted().Contains(h.Number)
 	})
+}
+
+// demandASecondTry requires a rollout that has lost hosts after their switch to end soon and bar nothing, and ships its build again.
+func (w *run) demandASecondTry(rollout func() *api.Rollout, trouble string) func() *api.Rollout {
+	first := rollout()
+	if !slices.ContainsFunc(w.hosts, func(h *host) bool { return !h.isCanary() && !h.Programs.Running() && w.checker.hasStarted(h, first) }) {
+		return rollout
+	}
+	w.runUntil(3*fleet.ReportLife, func() bool { return rollout().GetEnding() != nil })
+	if e := rollout().GetEnding(); !e.GetLostHosts() && !w.failed() {
+		w.violate("P9", "after the fault %q, a rollout did not make way, and its ending is {%v}", trouble, e)
+	}
+	w.pass(2 * time.Second)
+	return w.shipByHand(first.Release.Build, first.Id)
 }
 
 func (w *run) demandShippingPastAStraggler() {
@@ -259,7 +299,7 @@ func (w *run) demandThatAKillerIsStopped() {
 		}
 		return rollout().GetEnding() != nil || len(rollout().GetWaves()) > 1 || w.hasWaitedOutTheRule(victims)
 	})
-	if len(rollout().GetWaves()) > 1 && !w.lookLikeAnOutage(victims) {
+	if len(rollout().GetWaves()) > 1 {
 		w.violate("P6", "rollout %s left its first wave, although its build had taken %d hosts down", rollout().Id, len(victims))
 	}
 	w.people.order(&api.Command{Kind: &api.Command_Steer{Steer: &api.SteerRequest{Rollout: rollout().GetId(), Action: api.SteerRequest_ACTION_ABORT}}})
@@ -267,15 +307,6 @@ func (w *run) demandThatAKillerIsStopped() {
 	for _, h := range victims {
 		h.boot()
 	}
-}
-
-// lookLikeAnOutage reports whether some hosts are several, and every one of them has gone with all the others of its rack.
-func (w *run) lookLikeAnOutage(victims []*host) bool {
-	survivesBesideOne := func(h *host) bool {
-		return !h.isCanary() && !slices.Contains(victims, h) &&
-			slices.ContainsFunc(victims, func(v *host) bool { return v.Region == h.Region && v.Rack == h.Rack })
-	}
-	return w.spec.Policy.IgnoreSilent != nil && len(victims) > 1 && !slices.ContainsFunc(w.hosts, survivesBesideOne)
 }
 
 // hasWaitedOutTheRule reports whether the first victim has been silent for long enough to be ignored and replaced, with a bake after that.

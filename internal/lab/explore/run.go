@@ -41,6 +41,8 @@ type run struct {
 	pace pace
 	// spec is the service file, as people last applied it.
 	spec *api.Service
+	// confirmedAnExclusion is set once an order has been allowed to take most hosts out of the count.
+	confirmedAnExclusion bool
 	// endures is set if the run goes on after a violation.
 	endures bool
 

@@ -253,8 +253,8 @@ var Bugs = []Bug{
 		Check: withLostHosts,
 	},
 	{
-		Name: "no-silence-is-an-outage", Promise: "P9", What: "a region that is lost in a wave stays in the count",
-		Edits: []Edit{{"internal/control/rollout/victims.go", "if !place.hosts.Intersects(victims) {", "if true {"}},
+		Name: "wait-for-lost-hosts", Promise: "P9", What: "a rollout that has lost a region waits for its deadline",
+		Edits: []Edit{{"internal/control/rollout/victims.go", "if awaitsOperator || ", "if true || awaitsOperator || "}},
 		Check: withLostHosts,
 	},
 	{

@@ -104,11 +104,12 @@ func pendingDrain(hosts []*api.HostStatus) string {
 				return where + " is needed by " + s.NeededBy
 			case !s.Drained:
 				return where + " has yet to get its turn"
-			case !h.Present:
-				return h.Node.Name + " is silent"
-			case s.ServingBuild != "" || s.Stopping:
+			case h.Present && (s.ServingBuild != "" || s.Stopping):
 				return where + " is stopping"
 			}
+		}
+		if !h.Present { // It may run even a service that it has left.
+			return h.Node.Name + " is silent"
 		}
 	}
 	return ""

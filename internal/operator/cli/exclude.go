@@ -27,18 +27,22 @@ func (a *app) excludeCommand() *cobra.Command {
 			return fmt.Sprintf("Excluded %s. An excluded host still follows its goal, and no rollout waits for it. It counts again %s.", hosts, ends)
 		})
 	c.Flags().BoolVar(&request.UntilIncluded, "until-included", false, "do not count a host again by itself when it is back")
-	c.Flags().BoolVarP(&request.Confirmed, "yes", "y", false, "do not ask, even if most hosts of a service would be out of the count")
+	c.Flags().BoolVarP(&request.Confirmed, "yes", "y", false, "do not ask, even if most hosts of a service or a stage would be out of the count")
 	return required(c, "reason")
 }
 
 func (a *app) includeCommand() *cobra.Command {
 	request := &api.ChangeNodeRequest{Action: api.ChangeNodeRequest_ACTION_INCLUDE}
-	return a.countOrder("include [SELECTOR]...", "Count excluded hosts again", request, func(hosts string, _ *api.Node) string {
+	c := a.countOrder("include [SELECTOR]...", "Count excluded hosts again", request, func(hosts string, node *api.Node) string {
 		if request.Hosts != nil {
-			return "Included the hosts with " + fleet.DescribeSelector(request.Hosts) + " that were excluded."
+			return "Included the hosts with " + fleet.DescribeSelector(request.Hosts) + " that were excluded. Any that a colleague has excluded too stay out."
+		} else if node.GetExcludedBecause() != "" {
+			return "Ended your exclusion of " + hosts + ". It stays out of the count for a colleague's: " + node.ExcludedBecause
 		}
 		return "Included " + hosts + "."
 	})
+	c.Flags().BoolVar(&request.All, "all", false, "end the exclusions that other operators have ordered too")
+	return c
 }
 
 // countOrder is one order for all the hosts that its arguments name and its labels select.
@@ -49,22 +53,34 @@ func (a *app) countOrder(use, short string, request *api.ChangeNodeRequest, outc
 		if request.Name, request.Hosts, err = parseHosts(args, labels); err != nil {
 			return err
 		}
-		node, err := a.client.ChangeNode(ctx, request)
-		if err != nil && strings.HasPrefix(client.Message(err), fleet.TakesMostHosts) {
-			if question := client.Message(err); !a.agrees(question) {
-				return refusedError(fmt.Errorf("%s\nTo go ahead, give the order again with --yes", question))
-			}
-			request.Key, request.Confirmed = key+"-confirmed", true // The first key keeps its refusal.
+		var node *api.Node
+		if err := a.sendOrConfirm(&request.Key, &request.Confirmed, func() (err error) {
 			node, err = a.client.ChangeNode(ctx, request)
-		}
-		if err != nil {
-			return orderError(err, request.Key)
+			return err
+		}); err != nil {
+			return err
 		}
 		return a.showf(node, "%s", outcome(a.describeHostsOf(ctx, request), node))
 	})
 	c.Flags().StringArrayVarP(&labels, "label", "l", nil, "the hosts with `KEY=VALUE[,VALUE]`; name, region and rack count as labels")
 	reasonFlag(c, &request.Reason)
 	return c
+}
+
+// sendOrConfirm sends an order that takes hosts out of the count. If that would break the floor it asks, and sends the order again.
+func (a *app) sendOrConfirm(key *string, confirmed *bool, send func() error) error {
+	err := send()
+	if err != nil && strings.HasPrefix(client.Message(err), fleet.TakesMostHosts) {
+		if question := client.Message(err); !a.agrees(question) {
+			return refusedError(fmt.Errorf("%s\nTo go ahead, give the order again with --yes", question))
+		}
+		*key, *confirmed = *key+"-confirmed", true // The first key keeps its refusal.
+		err = send()
+	}
+	if err != nil {
+		return orderError(err, *key)
+	}
+	return nil
 }
 
 // parseHosts returns either the name of one host, or a selector. An argument with an equals sign is a label, since no name has one.

@@ -249,7 +249,7 @@ func adviceAfterRollback(r *api.Rollout) string {
 		return "\nThe build may be shipped again, and is barred if it then does worse while the stable build does not. " +
 			"If that too ends without a verdict, wait five minutes before the next try."
 	case r.Ending.LostHosts:
-		return "\nThe build is not barred, and the train goes on without those hosts."
+		return "\nThe build is not barred. Its next try goes without those hosts, and begins with another whole rack. If that loses hosts too, the service is frozen."
 	case cause == api.Cause_CAUSE_STALLED:
 		return "\nThe build may be shipped again. First repair or exclude the hosts that could not run it."
 	case cause == api.Cause_CAUSE_INCIDENT:

@@ -27,9 +27,12 @@ func (a *app) pinCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			done, err := a.client.Pin(ctx, order)
-			if err != nil {
-				return orderError(err, key)
+			var done *api.Done
+			if err := a.sendOrConfirm(&order.Key, &order.Confirmed, func() (err error) {
+				done, err = a.client.Pin(ctx, order)
+				return err
+			}); err != nil {
+				return err
 			}
 			outcome := "Pinned the hosts below until `fleetwave unpin %s`. A rollback of their release would still move them."
 			if repeated {
@@ -39,6 +42,7 @@ func (a *app) pinCommand() *cobra.Command {
 			}
 			return a.showPins(ctx, done, order.Service, outcome)
 		})
+	c.Flags().BoolVarP(&order.Confirmed, "yes", "y", false, "do not ask, even if most hosts of a stage would be out of the count")
 	hostLabelsFlag(c, &labels)
 	reasonFlag(c, &order.Reason)
 	return required(a.onService(c), "reason")

@@ -84,6 +84,10 @@ def hosts_leave_the_count_for_a_reason(r: Record) -> Iterator[str]:
         for host in x["ending"].get("ignored", []):
             if not r.troubled(host, accepted - 30, decided):
                 yield f"{r.name(x)} leaves out {host} as silent, and nothing had happened to it"
+            is_new = x["release"]["build"] != x.get("previous", {}).get("build")
+            uses = [u for u in r.uses if (u.build, u.program.host) == (x["release"]["build"], host) and accepted + 1 < u.since < decided]
+            if is_new and uses and all(u.until < decided - 15 for u in uses):
+                yield f"{r.name(x)} leaves out {host}, which was lost after it had switched to the build"
 
 
 @rule("D51")

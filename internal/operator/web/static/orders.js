@@ -10,7 +10,7 @@ const steer = action => r => ({rollout: r.id, action});
 const resolve = result => ({service, run}) => ({service, run, result});
 // A subject with labels stands for all the hosts that they select, and its host says in words which those are.
 const selector = labels => ({labels: Object.fromEntries(Object.entries(labels).map(([key, anyOf]) => [key, {anyOf}]))});
-const changeNode = action => ({host, labels, areMost}) => labels ? {hosts: selector(labels), confirmed: areMost, action} : {name: host, action};
+const changeNode = action => ({host, labels, areMost}) => labels ? {hosts: selector(labels), confirmed: areMost, action} : {name: host, confirmed: areMost, action};
 
 const brief = release => release.build.slice(0, 8);
 

@@ -182,8 +182,8 @@ class Record:
                     if how == 'reboot':
                         excused = {h for h in hosts - set(e.get('excluded', [])) if
                                    max(s['t'] for s in self.of['start'] if s['host'] == h and s['v'] == v and s['t'] < self.at(e['decided'])) > self.at(e['decided']) - 5}
-                    self.claim({'rack': 'P6: a build that kills a rack does not succeed without it (known: LC3)', 'host': 'P6: a build that kills one host does not succeed without it',
-                                'leave': 'P6: a build that drives hosts away does not succeed without them (known: LC4)',
+                    self.claim({'rack': 'P6: a build that kills a rack does not succeed without it', 'host': 'P6: a build that kills one host does not succeed without it',
+                                'leave': 'P6: a build that drives hosts away does not succeed without them',
                                 'reboot': 'P6: a build that reboots hosts lasts a bake afterwards (known: U6)'}[how], not (won(r) and excused), t, r['id'], e['reason'])
 
     def ordered_out(self, service, host, since, to):
