@@ -79,7 +79,7 @@ func (br Editor) Review(next *api.Run) {
 	br.passIgnored()
 	br.rebuildOutdated()
 	br.tidyCanaries()
-	br.ForgetOldCommits(keptShippedCommits)
+	br.reopenForgottenBuilds()
 	br.CondenseOldBars(keptBars)
 	br.Derive(next)
 	if raised := br.raiseFloor(); br.endIdleRounds() || raised {

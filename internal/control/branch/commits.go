@@ -25,10 +25,18 @@ const (
 
 // Commit returns the commit with that number, or nil.
 func (br *Branch) Commit(seq uint64) *api.Commit {
-	if len(br.Commits) == 0 || seq < br.Commits[0].Seq {
+	newest := lists.At(br.Commits, len(br.Commits)-1).GetSeq()
+	if seq == 0 || seq > newest {
 		return nil
 	}
-	return lists.At(br.Commits, int(seq-br.Commits[0].Seq))
+	c := lists.At(br.Commits, len(br.Commits)-1-int(newest-seq)) // The latest commits have no gaps.
+	if c.GetSeq() != seq {
+		c = lists.At(br.Commits, br.countUpTo(seq)-1)
+	}
+	if c.GetSeq() != seq {
+		return nil
+	}
+	return c
 }
 
 // CommitByID returns the newest record of a commit, or nil. A force push can take one off the branch and put it back.
@@ -59,12 +67,7 @@ func (br *Branch) FindCommit(prefix string) (*api.Commit, error) {
 }
 
 // Queue returns the commits after the last that shipped, oldest first, dropped ones included.
-func (br *Branch) Queue() []*api.Commit {
-	if len(br.Commits) == 0 || br.ShippedSeq < br.Commits[0].Seq {
-		return br.Commits
-	}
-	return br.Commits[br.ShippedSeq-br.Commits[0].Seq+1:]
-}
+func (br *Branch) Queue() []*api.Commit { return br.Commits[br.countUpTo(br.ShippedSeq):] }
 
 // Shippable reports whether the train may take a commit, as far as the replicated state can tell.
 func (br *Branch) Shippable(c *api.Commit) bool {
@@ -172,8 +175,10 @@ func (br Editor) observeCommits(seen *api.ObserveCommitsRequest) error {
 // completeCutMerge takes the unknown commits that a new one needs or reverts for parts of the last merge whose list was cut, if any was.
 func (br *Branch) completeCutMerge(c *api.Commit) {
 	named := slices.Concat(c.DependsOn, c.Reverts)
-	for seq := c.Seq - 1; len(named) > 0 && br.Commit(seq) != nil; seq-- {
-		merge := br.Commit(seq)
+	if len(named) == 0 {
+		return
+	}
+	for _, merge := range slices.Backward(br.rememberedUpTo(c.Seq - 1)) {
 		if merge.Dropped || len(merge.Merged) < fleet.MaxMerged {
 			continue
 		}
@@ -348,8 +353,9 @@ func (br *Branch) worthRebuilding(c *api.Commit) bool {
 
 // rebuildOutdated sends the waiting commits that former commands have built back to the builders, once no rollout carries them.
 func (br Editor) rebuildOutdated() {
-	for _, c := range br.window() { // A dry run shares the others with the real state.
-		if c.BuiltOtherwise && c.ShippedIn == "" && c.Seq > br.hosts.Running().GetToSeq() && br.Barred(c.Build) == nil {
+	for _, c := range br.Commits {
+		if c.BuiltOtherwise && (c.Seq > br.ShippedSeq || br.overtaken(c)) && // A dry run shares the others with the real state.
+			c.ShippedIn == "" && c.Seq > br.hosts.Running().GetToSeq() && br.Barred(c.Build) == nil {
 			br.startAfresh(c)
 		}
 	}
@@ -398,8 +404,10 @@ func (br Editor) SourceChanged(next *api.Source) {
 		}
 	}
 	if len(next.GetInOrder()) > 0 && !slices.Equal(br.Spec.Source.GetInOrder(), next.InOrder) {
-		for _, c := range br.Queue() { // Which files they change is not known.
-			c.InOrder = true
+		for _, c := range br.Commits {
+			if c.Seq > br.ShippedSeq || br.overtaken(c) {
+				c.InOrder = true // Which files it changes is not known.
+			}
 		}
 	}
 	shipped := br.ShippedSeq
@@ -409,6 +417,9 @@ func (br Editor) SourceChanged(next *api.Source) {
 		} else if c.Ignored || c.Dropped {
 			c.Ignored, br.ShippedSeq = false, min(br.ShippedSeq, c.Seq-1)
 		} else if c.Seq <= shipped || br.described.Live(c) {
+			break
+		}
+		if c.Seq <= shipped && br.hasGapWithin(c, 1) {
 			break
 		}
 	}

@@ -22,13 +22,11 @@ func (br *Branch) ContentsOf(release *api.Release) Contents {
 	if release == nil || release.Commit != "" {
 		return contents
 	}
-	queue, hotfix := br.Queue(), br.HotfixIn(release)
-	shipped := br.Commits[:len(br.Commits)-len(queue)]
-	for _, commits := range [][]*api.Commit{shipped[max(0, len(shipped)-keptShippedCommits):], queue[max(0, len(queue)-keptQueuedBuilds):]} {
-		for _, c := range commits {
-			if contents.isBuildOf(c) && (hotfix == nil || br.carries(c, hotfix)) {
-				contents.tip = c
-			}
+	hotfix := br.HotfixIn(release)
+	for _, c := range slices.Backward(br.Commits) {
+		if contents.isBuildOf(c) && (hotfix == nil || br.carries(c, hotfix)) {
+			contents.tip = c
+			break
 		}
 	}
 	return contents

@@ -7,21 +7,22 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/lists"
 )
 
 // CopyRecord returns a copy of the service's record for a dry run, which has no goal yet. A service's history is long, so the copy shares
-// what a command cannot change: ended rollouts and canary runs and, unless allCommits is set, the commits that shipped long ago.
+// what a command cannot change: ended rollouts and canary runs and, unless allCommits is set, the commits that shipped long ago or
+// were ignored.
 func (br *Branch) CopyRecord(allCommits bool) *api.ServiceRecord {
 	shallow := fleet.ShallowCopy(br.ServiceRecord)
 	shallow.Rollouts, shallow.CanaryRuns, shallow.Goal, shallow.Delivery = nil, nil, nil, nil
-	if !allCommits {
-		shallow.Commits = br.window()
-	}
+	shallow.Commits = nil
 	record := proto.CloneOf(shallow)
 
-	record.Commits = slices.Concat(br.Commits[:len(br.Commits)-len(record.Commits)], record.Commits)
-	for i, c := range record.Commits[:len(record.Commits)-len(shallow.Commits)] {
-		if br.overtaken(c) {
+	record.Commits = slices.Clone(br.Commits)
+	first := lists.At(br.window(), 0).GetSeq()
+	for i, c := range record.Commits {
+		if allCommits || c.Seq > br.ShippedSeq || c.Seq >= first && !c.Ignored || br.overtaken(c) {
 			record.Commits[i] = proto.CloneOf(c)
 		}
 	}

@@ -56,6 +56,8 @@ type earlierView struct {
 	firstShared *api.Commit
 	// older has the commits that are not live, and that the later service has yet to get with its first.
 	older []*api.Commit
+	// inGaps has the seqs of the later service's commits that this one has ignored and forgotten. It is nil until it is needed.
+	inGaps map[uint64]bool
 }
 
 func (br *Branch) viewFor(later *Branch) *earlierView {
@@ -89,7 +91,7 @@ func (v *earlierView) awaits(later *Branch, c *api.Commit) *api.Awaited {
 	if own == nil {
 		cameWithItsFirst := v.firstShared != nil && v.live.release.GetCommit() != "" && v.Loss == nil &&
 			later.contentsOfTree(&api.Tree{Commit: v.firstShared.Id}).reaches(c)
-		if cameWithItsFirst {
+		if cameWithItsFirst || v.hasIgnoredLongAgo(later, c) {
 			return nil
 		}
 		return &api.Awaited{EarlierService: v.Name(), Commit: c.Id}
@@ -105,6 +107,24 @@ func (v *earlierView) awaits(later *Branch, c *api.Commit) *api.Awaited {
 		return nil
 	}
 	return &api.Awaited{EarlierService: v.Name(), Commit: c.Id, Reason: v.whyNotLive(own)}
+}
+
+// hasIgnoredLongAgo reports whether a commit that the earlier service does not know lies in a gap of its record.
+func (v *earlierView) hasIgnoredLongAgo(later *Branch, c *api.Commit) bool {
+	if v.inGaps == nil {
+		v.inGaps = map[uint64]bool{}
+		// The later service may have forgotten the commit that ends a gap. Its own positions then say how far the gap goes back.
+		var shared, own *api.Commit
+		for _, other := range slices.Backward(later.Commits) {
+			if known := v.CommitByID(other.Id); known != nil && !known.Dropped && !other.Dropped {
+				shared, own = other, known
+			} else if known == nil && shared != nil && !other.Dropped {
+				back := shared.Seq - other.Seq
+				v.inGaps[other.Seq] = back < own.Seq-v.Commits[0].Seq && v.hasGapWithin(own, back)
+			}
+		}
+	}
+	return v.inGaps[c.Seq]
 }
 
 func (v *earlierView) whyNotLive(c *api.Commit) api.Awaited_Reason {

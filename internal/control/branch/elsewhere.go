@@ -41,11 +41,48 @@ func (br *Branch) commitToPublish(prefix, build string) (*api.Commit, error) {
 	has := br.publishedFor(c)
 	b := br.Build(has)
 	lost := b != nil && !IsStored(b) && br.registry.FleetTime() > fleet.Millis(max(b.Registered.FleetMs, b.Lost.GetFleetMs()))+lostAfter
+	if has == "" && build != "" {
+		return c, br.checkRoomToPublish(c)
+	}
 	if has != "" && has != build && !lost {
 		return nil, rejection.Conflictf("commit %[1]s already has the build %[2]s, and keeps it. If that build has failed, "+
 			"`fleetwave rebuild %[1]s` lets you publish another. If every store has lost it, try again in a minute", fleet.Short(c.Id), fleet.Short(has))
 	}
 	return c, nil
+}
+
+// checkRoomToPublish refuses a build that would have to be kept behind too many others. Those of later commits do not count, so the build
+// that must ship next is always taken.
+func (br *Branch) checkRoomToPublish(c *api.Commit) error {
+	ahead := 0
+	for _, e := range br.line {
+		if e.Seq < c.Seq && e.Build != "" && br.mayShipByItself(e) {
+			ahead++
+		}
+	}
+	if ahead < kept.PublishedBuilds {
+		return nil
+	}
+	return rejection.Conflictf("%d builds of earlier commits of %s are waiting for their turns, and no more can be kept: "+
+		"publish this one when some have shipped. `fleetwave status %[2]s` says what they wait for", ahead, br.Name())
+}
+
+// reopenForgottenBuilds has a waiting commit wait for CI again if its build is no longer kept. A later build can then carry it, or CI can
+// publish another. A build that has failed stays on record as evidence.
+func (br Editor) reopenForgottenBuilds() {
+	if !br.BuildsElsewhere() {
+		return
+	}
+	isKept := make(map[string]bool, len(br.Builds))
+	for _, b := range br.Builds {
+		isKept[b.Id] = true
+	}
+	for _, c := range br.Queue() {
+		if c.Build != "" && !isKept[c.Build] && c.Build == br.publishedFor(c) && isOwn(c) && c.Trial.GetHeld() == nil && c.Waiver == nil &&
+			br.Barred(c.Build) == nil && !br.heldBack(c.Build) {
+			br.startAfresh(c)
+		}
+	}
 }
 
 func (br *Branch) publishedFor(c *api.Commit) string {

@@ -22,9 +22,9 @@ func (br *Branch) Agenda() []judge.Job { return br.agenda }
 // Described returns what the judge has been told about the service.
 func (br *Branch) Described() *judge.Branch { return br.described }
 
-// window returns the commits after the stable release's position, and the last few before it.
+// window returns the commits after the stable release's position, and those from the last few of the service's own before it.
 func (br *Branch) window() []*api.Commit {
-	return br.Commits[max(0, len(br.Commits)-len(br.Queue())-ShippedInLine):]
+	return br.Commits[startOfLast(br.Shipped(), kept.InLine):]
 }
 
 // overtaken reports whether a commit before the stable release's position has yet to ship, or to be taken out by a revert that has.

@@ -92,7 +92,7 @@ func (br *Branch) Arrivals(now time.Duration) float64 {
 // UsualRisk returns the share of the latest commits that have been suspects.
 func (br *Branch) UsualRisk() float64 {
 	failed, counted := 1, firstRisk
-	for _, c := range br.Commits[max(0, len(br.Commits)-countedCommits):] {
+	for _, c := range br.Commits[startOfLast(br.Commits, countedCommits):] {
 		if c.Trial != nil {
 			failed++
 		}
@@ -106,7 +106,7 @@ func (br *Branch) UsualRisk() float64 {
 // AccidentShare returns the share of the latest commits that have failed to build and then passed their round.
 func (br *Branch) AccidentShare() float64 {
 	accidents, failed := 1, 2
-	for _, c := range br.Commits[max(0, len(br.Commits)-countedCommits):] {
+	for _, c := range br.Commits[startOfLast(br.Commits, countedCommits):] {
 		if t := c.Trial; t.GetLast() != nil && !t.OnHosts {
 			if failed++; t.Losses == 0 {
 				accidents++

@@ -7,10 +7,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/judge"
 	"github.com/fleetwave/fleetwave/internal/fleet"
-	"github.com/fleetwave/fleetwave/internal/support/lists"
 )
-
-const keptShippedCommits = 2000
 
 const keptWithdrawals = 16
 
@@ -19,12 +16,6 @@ const keptBars = 10_000
 
 // keptSpareBuilds is how many of the newest builds are kept even if nothing needs them.
 const keptSpareBuilds = 10
-
-// keptQueuedBuilds is how many of the newest unshipped commits keep their builds.
-const keptQueuedBuilds = 200
-
-// ShippedInLine is how many of the newest shipped commits may still be built and tried.
-const ShippedInLine = 50
 
 const keptCanaryRuns = 1000
 
@@ -44,35 +35,26 @@ const keptRecoveredFor = 7 * 24 * time.Hour
 // MaxQueuedCommits limits a queue that may yet ship. Further commits stay in git, and are queued once some have shipped.
 const MaxQueuedCommits = 50_000
 
-// ForgetOldCommits keeps so many shipped commits, and every commit that is still on its way to some stage.
-func (br Editor) ForgetOldCommits(keepShipped int) {
-	keep := max(len(br.Queue())+keepShipped, br.commitsOnTheirWay())
-	if i := slices.IndexFunc(br.Commits, br.overtaken); i >= 0 {
-		keep = max(keep, len(br.Commits)-i+1) // To leave a commit out takes the one before it.
-	}
-	br.Commits = lists.Newest(br.Commits, keep)
-}
-
-// commitsOnTheirWay counts the commits from the last stage's on, if a release is waiting at a gate. The gates must know if one of
-// them is reverted.
-func (br *Branch) commitsOnTheirWay() int {
-	if !slices.ContainsFunc(br.Stages, func(stage *api.StageRecord) bool { return len(stage.Waiting) > 0 }) {
-		return 0
-	}
-	oldest := br.CommitByID(br.hosts.StableIn(len(br.Stages) - 1).GetCommit()).GetSeq()
-	return int(min(lists.At(br.Commits, len(br.Commits)-1).GetSeq()+1-oldest, MaxQueuedCommits))
-}
-
 // forgetOldBuilds never takes a build that a goal, a rollback, a trial or an upload needs.
 func (br Editor) forgetOldBuilds() {
 	if len(br.Builds) > keptSpareBuilds {
-		needed := br.neededBuilds(keptQueuedBuilds, keptSpareBuilds)
+		needed := br.neededBuilds(kept.QueuedBuilds, keptSpareBuilds, br.mayShipByItself)
 		br.Builds = slices.DeleteFunc(br.Builds, func(b *api.Build) bool { return !needed[b.Id] })
 	}
 }
 
-// neededBuilds includes those of so many of the newest waiting commits, and so many of the newest builds of any kind.
-func (br *Branch) neededBuilds(queued, spare int) map[string]bool {
+// mayShipByItself reports whether no later build may be able to carry a commit whose build cannot be made again. Under run.once none
+// ever does. Under `after`, an earlier service may stop at any commit that it has yet to ship.
+func (br *Branch) mayShipByItself(e *judge.Entry) bool {
+	return br.mustRunAsPublished(e) || br.BuildsElsewhere() && e.Waits && br.Awaits(e) != nil
+}
+
+func (br *Branch) mustRunAsPublished(e *judge.Entry) bool {
+	return br.BuildsElsewhere() && e.Waits && br.RunsOnce()
+}
+
+// neededBuilds includes those of the irreplaceable entries, those of so many of the newest others, and so many of the newest builds of any kind.
+func (br *Branch) neededBuilds(queued, spare int, irreplaceable func(*judge.Entry) bool) map[string]bool {
 	needed := map[string]bool{
 		br.hosts.Running().GetRelease().GetBuild(): true,
 		br.PendingHotfix().GetBuild():              true,
@@ -89,14 +71,19 @@ func (br *Branch) neededBuilds(queued, spare int) map[string]bool {
 			needed[side.Run.Build] = true
 		}
 	}
-	for i, e := range br.line {
+	for _, e := range slices.Backward(br.line) {
 		for _, round := range judge.OpenRounds(e.Trial) {
 			needed[round.Suspect.Build], needed[round.Control.Build] = true, true
 		}
 		if _, awaited := e.ProbeJob(); awaited {
 			needed[e.Probe.GetBuild()] = true
 		}
-		if i >= len(br.line)-queued || br.needed[e] {
+		if e.Build != "" && irreplaceable(e) {
+			needed[e.Build] = true
+		} else if e.Build != "" || !br.BuildsElsewhere() { // CI may build only some commits.
+			queued--
+		}
+		if queued >= 0 || br.needed[e] {
 			for _, build := range br.mayYetRun(e) {
 				needed[build] = true
 			}
@@ -105,7 +92,7 @@ func (br *Branch) neededBuilds(queued, spare int) map[string]bool {
 	uploads := 0
 	for i, b := range slices.Backward(br.Builds) {
 		young := fleet.Millis(br.registry.Now().FleetMs-b.Registered.FleetMs) < fleet.MaxDeadline
-		if young && uploads < keptUploads && !needed[b.Id] && (len(b.Stores) == 0 || br.awaitsCommit(b)) {
+		if young && uploads < keptUploads && !needed[b.Id] && (len(b.Stores) == 0 || b.Ready == nil && br.BuildsElsewhere() || br.awaitsCommit(b)) {
 			needed[b.Id] = true
 			uploads++
 		}

@@ -164,7 +164,7 @@ func (br *Branch) RevertedInside(found *api.Commit, prefix string) *api.Commit {
 		return found
 	}
 	id := found.Merged[i]
-	for _, later := range br.Commits[found.Seq-br.Commits[0].Seq:] {
+	for _, later := range br.Commits[br.countUpTo(found.Seq-1):] {
 		if !later.Dropped && slices.Contains(later.Reverts, id) {
 			own := lists.At(found.MergedCommits, slices.IndexFunc(found.MergedCommits, func(c *api.Commit) bool { return c.Id == id }))
 			return &api.Commit{
@@ -284,7 +284,7 @@ func (br *Branch) revertsPartOf(revert *api.Commit, release *api.Release) bool {
 // A force push that has dropped their commit counts as a revert.
 func (br *Branch) WithRevertedCommits(releases []*api.Release) (sequences []uint64) {
 	// Once old commits have been forgotten, one that is not known is taken to be among them, and so in every release.
-	forgotten := func(id string) bool { return br.Commits[0].Seq > 1 && br.CommitByID(id) == nil }
+	forgotten := func(id string) bool { return br.hasForgottenAny() && br.CommitByID(id) == nil }
 	for _, r := range releases {
 		head := br.CommitByID(r.Commit).GetSeq()
 		if br.CommitByID(r.Commit).GetDropped() || slices.ContainsFunc(br.Commits, func(c *api.Commit) bool {

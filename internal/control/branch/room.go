@@ -8,9 +8,10 @@ import (
 )
 
 // Stores keep the builds that the state lists, so it is the state that must give some up when they run short of room.
-// It never gives up a build that a goal, a rollback, a trial, an upload or the next train needs.
+// It never gives up a build that a goal, a rollback, a trial, an upload or the next train needs, nor a published one
+// that has yet to have its run under run.once.
 
-// keptWhenShort replaces both keptQueuedBuilds and keptSpareBuilds while room is short.
+// keptWhenShort replaces both History.QueuedBuilds and keptSpareBuilds while room is short.
 const keptWhenShort = 3
 
 // DispensableBuilds returns the builds that the service can do without. Those that no builder can make again, because an operator or a team's own CI
@@ -19,7 +20,7 @@ func (br *Branch) DispensableBuilds(lastResort bool) (builds []string) {
 	if len(br.Builds) <= keptWhenShort {
 		return nil
 	}
-	needed := br.neededBuilds(keptWhenShort, keptWhenShort)
+	needed := br.neededBuilds(keptWhenShort, keptWhenShort, br.mustRunAsPublished)
 	for _, b := range br.Builds {
 		if !needed[b.Id] && (br.madeByBuilder(b) || lastResort) {
 			builds = append(builds, b.Id)

@@ -124,7 +124,10 @@ func (br Editor) UnshipCommits(takenBack func(*api.Release) bool) {
 	for _, r := range br.Rollouts {
 		brought[r.Id] = takenBack(r.Release)
 	}
-	for c := br.Commit(br.ShippedSeq); c != nil && (c.ShippedIn == "" || brought[c.ShippedIn]); c = br.Commit(c.Seq - 1) {
+	for _, c := range slices.Backward(br.Shipped()) {
+		if c.ShippedIn != "" && !brought[c.ShippedIn] {
+			break
+		}
 		br.ShippedSeq = c.Seq - 1
 	}
 	for _, c := range br.Commits {

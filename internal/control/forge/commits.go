@@ -64,18 +64,23 @@ type commits struct {
 
 // look derives what some of the commits should show.
 func (all *commits) look(svc *api.ServiceRecord, derive func(*api.Commit) status) {
-	var oldest, newest uint64
+	var newest uint64
 	if n := len(svc.Commits); n > 0 {
-		oldest, newest = svc.Commits[0].Seq, svc.Commits[n-1].Seq
+		newest = svc.Commits[n-1].Seq
 	}
 	if all.byID == nil {
 		all.byID, all.inherited, all.doubtUntil, all.unseen = map[string]*commit{}, newest, time.Now().Add(lateCall), true
 	}
-	records := svc.Commits[min(len(svc.Commits), int(max(svc.Forge.GetFirstSeq(), oldest)-oldest)):]
+	bySeq := func(c *api.Commit, seq uint64) int { return cmp.Compare(c.Seq, seq) }
+	first, _ := slices.BinarySearchFunc(svc.Commits, svc.Forge.GetFirstSeq(), bySeq)
+	records := svc.Commits[first:]
 	older := max(0, len(records)-commitsPerLook)
 	if all.turn <= 0 || all.turn > older {
 		all.turn = older
-		maps.DeleteFunc(all.byID, func(_ string, c *commit) bool { return c.seq < oldest })
+		maps.DeleteFunc(all.byID, func(_ string, c *commit) bool {
+			_, remembered := slices.BinarySearchFunc(svc.Commits, c.seq, bySeq)
+			return !remembered
+		})
 	}
 	for _, record := range slices.Concat(records[older:], records[max(0, all.turn-commitsPerLook):all.turn]) {
 		// A final status follows from the service's record alone.

@@ -12,7 +12,7 @@ import (
 type Branch struct {
 	// Commits are those that have yet to ship and the last few that have, oldest first. None is dropped or ignored.
 	Commits []*api.Commit
-	// Remembered are all that have not been forgotten, one for each position.
+	// Remembered are all that have not been forgotten, oldest first. There are gaps where ignored commits have been.
 	Remembered []*api.Commit
 	// Of all that are remembered and on the branch, Reverted are those with a revert, and IgnoredDependants the ignored ones with a Depends-On.
 	Reverted, IgnoredDependants []*api.Commit

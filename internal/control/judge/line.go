@@ -165,13 +165,18 @@ func (w *walk) leftBehind(c *api.Commit) {
 	}
 	w.leaveOut(e, reason, needed)
 	e.MayBeLeftOut = w.guard(c) == unguarded
-	if c.HoldOrder != nil && !w.MayHold {
+	if c.InOrder { // The rule is newer than the release that overtook it.
+		e.Hold.Guard, e.returnsAt = api.Hold_GUARD_IN_ORDER, min(e.returnsAt, w.tip)
+	} else if c.HoldOrder != nil && !w.MayHold {
 		e.Hold.Guard = api.Hold_GUARD_POLICY
 	}
 }
 
 // step finds the tree of a commit that no later one has overtaken, and puts the commit in the line or leaves it out.
 func (w *walk) step(c *api.Commit, later []*api.Commit) {
+	if c.Seq > w.tip {
+		w.takeBackInOrder()
+	}
 	lacking, returning := w.releasedBy(c, true)
 	e := w.examine(c, ids(lacking), returning)
 	if fails := !e.OnTrial && e.Failing() && e.Status != Barred; len(returning) > 0 && (fails || e.Status == Conflicting) {
@@ -224,7 +229,7 @@ func (w *walk) step(c *api.Commit, later []*api.Commit) {
 	}
 	for _, lacked := range lacking {
 		e.Provisional = e.Provisional || lacked.HoldReason() == api.Hold_REASON_SUSPECT
-		e.Stopped = e.Stopped || lacked.Hold.GetGuard() != unguarded
+		e.Stopped = e.Stopped || lacked.Hold.GetGuard() != unguarded && (e.Waits || !lacked.InOrder)
 	}
 	e.AwaitsRevert = w.revertLackedBy(e)
 	w.out, e.leftOut = lacking, lacking
@@ -463,6 +468,15 @@ func (w *walk) findConflictOnReturn(e *Entry) {
 	letReturn(len(returning))
 	first.Hold.Reason, first.Hold.Needs = api.Hold_REASON_NEEDS, slices.Concat(first.Hold.Needs, ids(w.needs(conflicting, lacking)))
 	first.returnsAt = e.Seq + 1
+}
+
+// takeBackInOrder ends the overtaking of commits on trial that nothing may overtake any more. Any later commit may be their fix.
+func (w *walk) takeBackInOrder() {
+	for _, e := range w.out {
+		if e.OnTrial && e.Hold.Guard == api.Hold_GUARD_IN_ORDER && w.takeBack([]*Entry{e}) {
+			e.Hold.Guard = api.Hold_GUARD_IN_ORDER
+		}
+	}
 }
 
 // takeBack puts commits in the line again, because one that must not be left out needs them. That one may be their fix. It reports

@@ -304,8 +304,9 @@ func TestAReleaseWithARevertedCommitIsNoFallback(t *testing.T) {
 	for i := range 2100 {
 		l.Merge(fmt.Sprint("later-", i))
 	}
-	if ship("later-2099"); l.Svc().CommitByID("next") != nil {
-		t.Fatal("no commit has been forgotten")
+	ship("later-2099")
+	if outliveReleases(l, ship); l.Svc().CommitByID("next") != nil || l.Svc().Goal.Fallback == nil {
+		t.Fatal("no commit has been forgotten, or there is no fallback")
 	}
 	observe(l, &api.Commit{Id: "late-revert", Reverts: []string{"next"}})
 	if ship("late-revert"); l.Svc().Goal.Fallback != nil {

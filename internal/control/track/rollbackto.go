@@ -21,6 +21,9 @@ func (tr Editor) rollBackTo(cmd *api.Command, req *api.RollbackRequest) (*api.Ro
 	if err != nil {
 		return nil, err
 	}
+	if err := tr.CheckRemembered(target); err != nil && !req.Alone {
+		return nil, err
+	}
 	passedEveryStage := tr.passedEveryStage(target)
 	f := tr.faultSince(target, bad)
 	if err := cmp.Or(tr.checkNoneNewer(req.Rollout, bad), tr.checkReturns(f), tr.checkWayBack(target, passedEveryStage)); err != nil {
