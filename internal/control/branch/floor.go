@@ -157,7 +157,10 @@ func (br *Branch) FaultsOfBuild(stage int, release *api.Release) (reasons []stri
 		}
 	}
 	for _, c := range br.Commits {
-		if len(c.DependsOn) > 0 && offered.Has(c) && !running.Has(c) && len(br.described.LostNeeds(c)) > 0 {
+		if len(c.DependsOn) == 0 || !offered.Has(c) || running.Has(c) {
+			continue
+		}
+		if len(br.described.LostNeeds(c)) > 0 || slices.ContainsFunc(br.described.LaterNeeds(c), func(back *api.Commit) bool { return !offered.Has(back) }) {
 			reasons = append(reasons, fmt.Sprintf("commit %s needs one that has been reverted", fleet.Short(c.Id)))
 		}
 	}

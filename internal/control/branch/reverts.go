@@ -117,7 +117,7 @@ func (br *Branch) RevertJob(c *api.Commit) *api.RevertJob {
 		isNeeded := func(id string) bool {
 			return later.Out && slices.Contains(later.Hold.GetNeeds(), id) || later.Waits && br.described.DependsOn(later.Commit, br.CommitByID(id))
 		}
-		if slices.ContainsFunc(undone, isNeeded) {
+		if later.Seq > c.Seq && slices.ContainsFunc(undone, isNeeded) {
 			undone = append(undone, later.Id)
 		}
 	}

@@ -68,6 +68,9 @@ type Entry struct {
 	recurred bool
 	// returnsAt is the first position whose tree may have it again, if it is out only until then.
 	returnsAt uint64
+	// laterNeeds are the later commits that bring back what it depends on, and neededUpTo is the position of the last.
+	laterNeeds []string
+	neededUpTo uint64
 	// leftOut has the entries of the commits in Lacks, if it is in the line.
 	leftOut []*Entry
 	// returning has the commits that its tree is the first to have again.

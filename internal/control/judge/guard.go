@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -58,9 +59,48 @@ func (b *Branch) declared(c *api.Commit) []string {
 	return prefixes
 }
 
-// DependsOn reports whether trailers say that one commit needs another, and no operator has overruled that.
+// DependsOn reports whether trailers say that one commit needs an earlier one, and no operator has overruled that. To need a change that
+// has been reverted is also to need the commit that brings it back.
 func (b *Branch) DependsOn(c, other *api.Commit) bool {
-	return len(c.DependsOn) > 0 && other.Seq < c.Seq && !slices.Contains(c.FreedFrom, other.Id) && names(b.declared(c), other)
+	return len(c.DependsOn) > 0 && other.Seq < c.Seq && !slices.Contains(c.FreedFrom, other.Id) &&
+		(names(b.declared(c), other) || b.bringsBackNeedOf(c, other))
+}
+
+// bringsBackNeedOf reports whether a commit reverts the revert of a change that c needs.
+func (b *Branch) bringsBackNeedOf(c, back *api.Commit) bool {
+	isNeeded := func(id string) bool {
+		change := cmp.Or(b.Find(id), &api.Commit{Id: id}) // One that came inside a merge has no record of its own.
+		return change.Seq < back.Seq && !slices.Contains(c.FreedFrom, id) &&
+			(change.Seq < c.Seq && names(b.declared(c), change) || b.bringsBackNeedOf(c, change))
+	}
+	return slices.ContainsFunc(back.Reverts, func(id string) bool {
+		revert := b.Find(id)
+		return revert != nil && revert != c && slices.ContainsFunc(revert.Reverts, isNeeded)
+	})
+}
+
+// LaterNeeds returns the commits after one that bring back what it needs, oldest first. No tree without them may have it.
+func (b *Branch) LaterNeeds(c *api.Commit) (needed []*api.Commit) {
+	if len(c.DependsOn) == 0 {
+		return nil
+	}
+	for _, back := range b.Reverts {
+		if back.Seq > c.Seq && !back.Ignored && back.RevertedBy == "" && !slices.Contains(c.FreedFrom, back.Id) && b.bringsBackNeedOf(c, back) {
+			needed = append(needed, back)
+		}
+	}
+	return needed
+}
+
+// laterNeeds is LaterNeeds for a commit that can still be left out. It returns their ids, and the first position that has them all.
+func (b *Branch) laterNeeds(c *api.Commit) (ids []string, from uint64) {
+	if len(c.DependsOn) == 0 || b.Live(c) {
+		return nil, 0
+	}
+	for _, back := range b.LaterNeeds(c) {
+		ids, from = append(ids, back.Id), back.Seq
+	}
+	return ids, from
 }
 
 // needs returns those of some left-out commits that an entry cannot do without: because its message says so, or because git does.

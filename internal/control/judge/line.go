@@ -132,6 +132,7 @@ func (w *walk) examine(c *api.Commit, lacks []string, returning []*Entry) *Entry
 	}
 	e := &Entry{Commit: c, Lacks: lacks, Evidence: w.Evidence(c, lacks, since), Parent: w.parent, returning: returning, RevertedNeeds: w.revertedNeeds(c)}
 	e.ClearedMs, e.failure, e.Waits = max(e.ClearedMs, since), e.Evidence, c.ShippedIn == "" || len(returning) > 0
+	e.laterNeeds, e.neededUpTo = w.laterNeeds(c)
 	if p := e.Parent; w.BuiltElsewhere && p != nil && p.Status < Untried {
 		e.Parent, e.Skips = p.Parent, append(p.Skips, p.Id) // An entry has one child, so they can all share an array.
 	}
@@ -158,7 +159,7 @@ func (w *walk) leftBehind(c *api.Commit) {
 		reason = api.Hold_REASON_ORDER
 	case c.Trial.GetHeld() != nil:
 		reason, e.OnTrial = api.Hold_REASON_LOST, true
-	case anyOf(needed, w.out) || len(e.RevertedNeeds) > 0:
+	case anyOf(needed, w.out) || len(e.RevertedNeeds) > 0 || slices.ContainsFunc(e.laterNeeds, w.hasYetToShip):
 		reason = api.Hold_REASON_NEEDS
 	default:
 		e.returnsAt = max(w.tip, min(c.Trial.GetReturnsAt(), w.lastReturn))
@@ -171,6 +172,8 @@ func (w *walk) leftBehind(c *api.Commit) {
 		e.Hold.Guard = api.Hold_GUARD_POLICY
 	}
 }
+
+func (w *walk) hasYetToShip(id string) bool { return !w.Live(w.Find(id)) }
 
 // step finds the tree of a commit that no later one has overtaken, and puts the commit in the line or leaves it out.
 func (w *walk) step(c *api.Commit, later []*api.Commit) {
@@ -201,7 +204,8 @@ func (w *walk) step(c *api.Commit, later []*api.Commit) {
 		w.step(c, later)
 		return
 	}
-	if !e.OnTrial && len(needed)+len(e.RevertedNeeds) == 0 {
+	lacksNeed := len(needed)+len(e.RevertedNeeds)+len(e.laterNeeds) > 0
+	if !e.OnTrial && !lacksNeed {
 		e.OnTrial = w.beginsAFault(e) || guard == unguarded && (w.suspectByProbe(e) || w.beginsALateFault(e, later) || w.beginsTheBranchBadly(e, later))
 	}
 	e.MayBeLeftOut = guard == unguarded
@@ -215,7 +219,7 @@ func (w *walk) step(c *api.Commit, later []*api.Commit) {
 	case e.OnTrial && guard == unguarded && !w.fixedAlready(e, later):
 		w.leaveOut(e, reasonOfTrial(e), ids(needed))
 		return
-	case len(needed)+len(e.RevertedNeeds) > 0:
+	case lacksNeed:
 		w.leaveOut(e, api.Hold_REASON_NEEDS, ids(needed))
 		e.Hold.Guard = guard
 		return
@@ -273,7 +277,7 @@ func reasonOfTrial(e *Entry) api.Hold_Reason {
 }
 
 func (w *walk) leaveOut(e *Entry, reason api.Hold_Reason, needs []string) {
-	e.Hold, e.Out, e.Waits, e.returning = &api.Hold{Reason: reason, Needs: union(needs, e.RevertedNeeds)}, true, true, nil
+	e.Hold, e.Out, e.Waits, e.returning = &api.Hold{Reason: reason, Needs: union(needs, e.RevertedNeeds, e.laterNeeds)}, true, true, nil
 	w.line, w.out = append(w.line, e), append(w.out, e)
 }
 
@@ -387,7 +391,7 @@ func (w *walk) releasedBy(c *api.Commit, mayReturn bool) (lacking, returning []*
 		case api.Hold_REASON_UNSPECIFIED:
 			return w.Find(e.RevertedBy).GetSeq() <= c.Seq && !anyOf([]string{e.RevertedBy}, lacking)
 		case api.Hold_REASON_RETURNING, api.Hold_REASON_NEEDS:
-			return mayReturn && e.returnsAt <= c.Seq && !anyOf(e.Hold.Needs, lacking) && len(e.RevertedNeeds) == 0
+			return mayReturn && max(e.returnsAt, e.neededUpTo) <= c.Seq && !anyOf(e.Hold.Needs, lacking) && len(e.RevertedNeeds) == 0
 		}
 		return false
 	}
@@ -483,7 +487,9 @@ func (w *walk) takeBackInOrder() {
 // false, and does nothing, if an order or a revert keeps any of them out.
 func (w *walk) takeBack(needed []*Entry) bool {
 	needed = withTheirNeeds(needed, w.out)
-	if slices.ContainsFunc(needed, func(e *Entry) bool { return e.Hold == nil || e.HoldOrder != nil || len(e.RevertedNeeds) > 0 }) {
+	if slices.ContainsFunc(needed, func(e *Entry) bool {
+		return e.Hold == nil || e.HoldOrder != nil || len(e.RevertedNeeds)+len(e.laterNeeds) > 0
+	}) {
 		return false
 	}
 	for _, e := range needed {

@@ -219,7 +219,7 @@ func (w *walk) addToControl(round *api.Round, lacks []string, control, e *Entry,
 	}
 	for _, other := range w.allOut {
 		isDependant := other.HoldReason() == api.Hold_REASON_NEEDS && isLacked(other.Id) && !slices.ContainsFunc(other.Hold.Needs, isLacked)
-		if isDependant && round.Companion != e.Id && len(other.RevertedNeeds) == 0 {
+		if isDependant && round.Companion != e.Id && len(other.RevertedNeeds) == 0 && other.neededUpTo <= tip.Seq {
 			add(other)
 			round.Dependants = append(round.Dependants, other.Id)
 		}
