@@ -2,15 +2,17 @@ package buildqueue
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/fleetwave/fleetwave/internal/control/judge"
 	"github.com/fleetwave/fleetwave/internal/control/state"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // The rounds that no train waits for would take every idle builder on a rough day, mostly for commits that their authors are about to
-// fix. So slow builds have a budget, which all services share. Once it is spent, each service has one such round at a time. Nothing
-// else is held back by it. See journal/hearings.md.
+// fix. So slow builds have a budget, which all services share. Once it is spent, each busy service has one such round at a time.
+// Nothing else is held back by it. See journal/hearings.md.
 
 const (
 	// buildsPerCommit is what each commit adds to the budget.
@@ -54,9 +56,20 @@ func (b *budget) charge(now time.Duration, svc *state.Service, j judge.Job) {
 	b.at, b.memory = now, budgetMemory*svc.LeastBuildTime()
 }
 
+// isIdle reports whether no commit has been merged for the time of a build. Nothing then adds to the budget, and no commit needs the builders.
+// A revert does not count, or each would put off the next.
+func isIdle(now time.Duration, svc *state.Service) bool {
+	for _, e := range slices.Backward(svc.Line()) {
+		if len(e.Reverts) == 0 {
+			return now >= fleet.Millis(e.Seen.FleetMs)+svc.LeastBuildTime()
+		}
+	}
+	return true
+}
+
 // isOverBudget reports whether a job must wait for the budget, because no train waits for it and its service has another such round.
 func (q *Queue) isOverBudget(now time.Duration, j job) bool {
-	if !takesTwo(j.svc, j.Job) || j.Urgency == judge.Blocking {
+	if !takesTwo(j.svc, j.Job) || j.Urgency == judge.Blocking || isIdle(now, j.svc) {
 		return false
 	} else if _, builds := q.Builders(); q.budget.left(now) > -float64(builds)/overdraftOneIn {
 		return false

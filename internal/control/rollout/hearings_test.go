@@ -169,16 +169,36 @@ func TestRoundsThatNoTrainWaitsForGoOneAtATimeOnceTheBudgetIsSpent(t *testing.T)
 	f := newFarm(t, 12)
 	f.revertAfter(3 * slowBuild)
 	f.merge("a bad1 b bad2 c bad3 d bad4")
+	live, busy, next := "a b c d", true, f.Time
+	f.watch = func() { // Commits keep coming, but too few to refill the budget.
+		if id := fmt.Sprint("e", len(f.merged)); busy && f.Time >= next {
+			f.merge(id)
+			live, next = live+" "+id, f.Time+slowBuild*9/10
+		}
+	}
 	f.runUntil("a hearing", func() bool { return len(f.openInHearing("bad1")) > 2 })
-	begun, first := len(f.begun), f.until(3*slowBuild)
+	begun, first, keepBusy := len(f.begun), f.until(3*slowBuild), f.watch
 	f.watch = func() {
+		busy = first()
+		keepBusy()
 		isNewRound := func(j *farmJob) bool {
 			return j.Control != "" && slices.Contains(f.begun[begun:], j.ClaimCommitResponse)
 		}
 		if i := slices.IndexFunc(f.running, isNewRound); first() && i >= 0 && slices.ContainsFunc(f.running[i+1:], isNewRound) {
-			t.Fatalf("two rounds are being built, after %d jobs for 8 commits", len(f.begun))
+			t.Fatalf("two rounds are being built, after %d jobs for %d commits", len(f.begun), len(f.merged))
 		}
 	}
 	f.runUntil("the revert of all four", func() bool { return len(f.reverted) == 4 })
-	f.wantLive("a b c d", 3*slowBuild)
+	f.wantLive(live, 3*slowBuild)
+}
+
+func TestOnAnIdleBranchNoRevertWaitsForTheBudget(t *testing.T) {
+	f := newFarm(t, 12)
+	f.revertAfter(3 * slowBuild)
+	f.merge("a bad1 b bad2 c bad3 d bad4")
+	merged := f.Time
+	f.runUntil("the revert of all four", func() bool { return len(f.reverted) == 4 })
+	if took := f.Time - merged; took > 15*slowBuild {
+		t.Errorf("that took %v, with builds of %v", took, slowBuild)
+	}
 }

@@ -12,8 +12,16 @@ import (
 
 const usualBuild, buildTimeout = 20 * time.Second, 20 * time.Minute
 
-// newSlowWorld returns a world whose builders have four jobs between them. A build takes as long as takes says, up to the timeout.
+// newSlowWorld is newYoungWorld after five builds of the usual length.
 func newSlowWorld(t *testing.T, takes func(tree) time.Duration) *world {
+	w := newYoungWorld(t, takes)
+	sound := w.Svc().CommitByID("sound")
+	sound.Results = slices.Repeat(sound.Results, 5)
+	return w
+}
+
+// newYoungWorld returns a world whose builders have four jobs between them. A build takes as long as takes says, up to the timeout.
+func newYoungWorld(t *testing.T, takes func(tree) time.Duration) *world {
 	type running struct {
 		*api.ClaimCommitResponse
 		began time.Duration
@@ -51,6 +59,19 @@ func (w *world) mergeEvery(gap time.Duration, ids string) {
 	for id := range strings.FieldsSeq(ids) {
 		w.merge(id)
 		w.runFor(gap)
+	}
+}
+
+func TestNoBuildIsStoppedBecauseTheFirstWasQuick(t *testing.T) {
+	w := newYoungWorld(t, func(t tree) time.Duration {
+		if t.has("real") {
+			return 70 * time.Second
+		}
+		return time.Second
+	})
+	w.merge("real")
+	if w.wantLive("sound real", 100*time.Second); w.Entry("real").WasOverdue() {
+		t.Error("its build was stopped")
 	}
 }
 
