@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fleetwave/fleetwave/internal/control/branch"
 	"github.com/fleetwave/fleetwave/internal/lab/day"
 	"github.com/fleetwave/fleetwave/internal/lab/explore"
 	"github.com/fleetwave/fleetwave/internal/lab/machine"
@@ -18,13 +19,16 @@ import (
 func exploreCommand() *cobra.Command {
 	var seeds, first, replay uint64
 	var with, without []string
-	var days, shrink bool
+	var days, shrink, shortHistory bool
 	cmd := &cobra.Command{
 		Use:   "explore --seeds N",
 		Short: "Run the deciding code under random faults, in virtual time",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			debug.SetGCPercent(seedsGCPercent)
+			if shortHistory {
+				defer branch.SetHistory(branch.History{Commits: 3, InLine: 3, QueuedBuilds: 3, PublishedBuilds: 3})()
+			}
 			mix, err := explore.ParseMix(with, without)
 			if err != nil {
 				return err
@@ -54,6 +58,7 @@ func exploreCommand() *cobra.Command {
 	cmd.Flags().StringSliceVar(&without, "without", nil, "give no seed these `features`")
 	cmd.Flags().BoolVar(&days, "days", false, "play ordinary days, with many orders and few faults, and hold them against what operators were told")
 	cmd.Flags().BoolVar(&shrink, "shrink", false, "with --days: cut the first day that breaks each rule down to the steps that it needs")
+	cmd.Flags().BoolVar(&shortHistory, "short-history", false, "set every limit on the commits and builds that a service remembers to three")
 	cmd.MarkFlagsMutuallyExclusive("days", "without")
 	return cmd
 }
