@@ -216,6 +216,9 @@ func (br Editor) endCanaryRound(end *api.EndCanaryRound) error {
 		}
 		runs = append(runs, run)
 	}
+	if len(runs) > 1 {
+		br.setAsidePassElsewhere(runs[0], runs[1])
+	}
 	br.judgeHosts(round, end, runs)
 	for _, run := range runs {
 		if run.Commit != "" && run.Result == api.CanaryRun_RESULT_PASSED {

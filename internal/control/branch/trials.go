@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -127,6 +128,9 @@ func (br Editor) takeRuns(runs []*api.CanaryRun) {
 	c.Trial = proto.CloneOf(c.Trial)
 	round := br.OpenRound(runs[0])
 	for _, run := range runs {
+		if run.Superseded {
+			continue // Its side is dealt again.
+		}
 		side := SideOf(round, run)
 		side.Result, side.FailedOn, side.Failure = run.Result, run.FailedOn, run.Reason
 		if run.Result == api.CanaryRun_RESULT_FAILED && lists.Includes(br.DoubtedHosts, run.FailedOn) && !run.Control {
@@ -137,6 +141,18 @@ func (br Editor) takeRuns(runs []*api.CanaryRun) {
 		}
 	}
 	br.settleRound(c, round)
+}
+
+// setAsidePassElsewhere takes the ended runs of both sides of a round. A suspect's pass says nothing about its failure if it ran in none of
+// the regions where it has failed, unless the control has failed there too. It then runs again, by itself, and so can have the control's canary.
+func (br *Branch) setAsidePassElsewhere(suspect, control *api.CanaryRun) {
+	regions := br.CommitByID(suspect.Trial).GetTrial().GetRegions()
+	hasFailedIn := func(region string) bool { return slices.Contains(regions, region) }
+	if suspect.Result == api.CanaryRun_RESULT_PASSED && len(regions) > 0 && !slices.ContainsFunc(suspect.Regions, hasFailedIn) &&
+		!slices.ContainsFunc(br.registry.RegionsOf(br.registry.HostsNamed(control.FailedOn)), hasFailedIn) {
+		suspect.Result, suspect.Superseded, suspect.Regions = api.CanaryRun_RESULT_CANCELLED, true, nil
+		suspect.Reason += ", but it has yet to pass where it has failed: " + strings.Join(regions, ", ")
+	}
 }
 
 // adoptControl takes a control that has failed where its tree had never passed. The fault may have begun there, so its build

@@ -16,8 +16,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/lists"
 )
 
-// restAfterTimeout is how long a group counts as dead after one of its runs has run out of time. Its hosts report but
-// cannot try builds, and if that is so of every group the train must not wait for them.
+// restAfterTimeout is the longest that hosts which report, but cannot try builds, are passed over or waited for.
 const restAfterTimeout = 10 * time.Minute
 
 // Canaries keeps one service's groups of canaries busy. canaryplan.go chooses their rounds, and canaryrun.go judges each.
@@ -28,8 +27,7 @@ type Canaries struct {
 	groups    []*canaryGroup
 	rounds    []*rollout.Round
 	doubted   *roaring.Bitmap
-	// restingUntil says, by group number, when a group whose run timed out is tried again.
-	restingUntil map[uint32]time.Duration
+	stuck     stuckCanaries
 	// usualDelay is a moving average of the time from a commit's merge to its pass, or zero before the first.
 	usualDelay time.Duration
 	// besideCanaries means that there is an incident, and canaries to probe it. borrowedPassedAt is when a borrowed host first passed
@@ -52,15 +50,21 @@ func (k *Canaries) Observe(svc *state.Service) {
 	if k.readIndex != svc.ChangedIndex {
 		k.read(svc)
 	}
-	for _, g := range k.groups {
-		g.live = roaring.And(g.hosts, k.Reports.Present())
-		if k.Now() < k.restingUntil[g.number] && !svc.MayBorrow() {
-			g.live.Clear()
-		}
-		g.trusted = roaring.AndNot(g.live, k.doubted)
-	}
 	for _, round := range k.rounds {
 		round.Observe(k.doubted)
+	}
+	k.observeStuck(svc)
+	resting := k.stuck.resting(k.Now())
+	isAble := func(g *canaryGroup) bool {
+		return !g.Borrowed && roaring.AndNot(g.hosts, roaring.Or(resting, k.doubted)).Intersects(k.Reports.Present())
+	}
+	if !resting.IsEmpty() && (svc.MayBorrow() || !slices.ContainsFunc(k.groups, isAble)) {
+		resting.Clear()
+	}
+	for _, g := range k.groups {
+		g.live = roaring.And(g.hosts, k.Reports.Present())
+		g.live.AndNot(resting)
+		g.trusted = roaring.AndNot(g.live, k.doubted)
 	}
 	incident := svc.Incident(api.Incident_KIND_PROGRAMS)
 	if k.besideCanaries = incident != nil && k.canariesProbe(svc, incident); !k.besideCanaries {
@@ -91,11 +95,7 @@ func (k *Canaries) read(svc *state.Service) {
 }
 
 func (k *Canaries) noteEnded(svc *state.Service, round *rollout.Round) {
-	for _, number := range round.Groups {
-		if round.HasTimedOut() {
-			k.restingUntil[number] = k.Now() + restAfterTimeout
-		}
-	}
+	k.stuck.noteEnded(round, buildsOfTrain(svc), k.Now())
 	c := svc.CommitByID(round.Sides[0].Release.Commit)
 	if c.GetCanary().GetResult() == api.CanaryRun_RESULT_PASSED && c.Rebuilds == 0 && c.Canary.Trial == "" {
 		// A commit that had to wait for a group is no guide to one that does not, so a longer delay counts for little.
@@ -107,8 +107,9 @@ func (k *Canaries) noteEnded(svc *state.Service, round *rollout.Round) {
 
 // LiveGroups counts the groups that could judge a build now.
 func (k *Canaries) LiveGroups() (n int) {
+	dead := k.stuck.dead()
 	for _, g := range k.groups {
-		if !g.trusted.IsEmpty() && !g.Borrowed {
+		if g.trusted.GetCardinality() > g.trusted.AndCardinality(dead) && !g.Borrowed {
 			n++
 		}
 	}

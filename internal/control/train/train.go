@@ -47,7 +47,7 @@ type Train struct {
 
 // New returns the train of one service.
 func New(t *rollout.Term) *Train {
-	return &Train{Term: t, Canaries: &Canaries{Term: t, restingUntil: map[uint32]time.Duration{}}}
+	return &Train{Term: t, Canaries: &Canaries{Term: t, stuck: stuckCanaries{}}}
 }
 
 // FollowRollout observes the running rollout, and learns from it how long hosts take to fetch a build.

@@ -38,7 +38,8 @@ func (k *Canaries) dueRound(svc *state.Service) *api.BeginRound {
 }
 
 // trialOf returns the groups that a round needs, and its start if they are all free. Both sides are in the regions of the failures,
-// if those have two canaries. A canary that is alone takes the sides in turn.
+// if those have two canaries. If they have one, a suspect that passes elsewhere then runs there by itself. A canary that is alone takes the
+// sides in turn.
 func (k *Canaries) trialOf(svc *state.Service, job judge.Job, available []*canaryGroup) (groups []*canaryGroup, start *api.StartCanaryRound) {
 	sides := sidesToRun(job.Round)
 	notReady := func(side *api.StartCanaryRound_Side) bool { return svc.Build(side.Build).GetReady() == nil }
@@ -53,7 +54,8 @@ func (k *Canaries) trialOf(svc *state.Service, job judge.Job, available []*canar
 			return nil, nil
 		}
 	}
-	eligible := k.trusted()
+	able := preferring(k.trusted(), k.stuck.all()) // The sides start together, so one host that cannot fetch would hold up both.
+	eligible := able
 	if job.Round.Built == nil || len(sides) == 0 || eligible.IsEmpty() || slices.ContainsFunc(sides, notReady) || slices.ContainsFunc(svc.CurrentCanaryRuns(), isRunning) {
 		return nil, nil
 	}
@@ -95,7 +97,7 @@ func (k *Canaries) trialOf(svc *state.Service, job judge.Job, available []*canar
 			continue
 		}
 		// A pass would free that commit too, so the suspect's side must run where it has failed.
-		there := roaring.And(k.trusted(), k.HostsInRegions(other.Trial.GetRegions()))
+		there := roaring.And(able, k.HostsInRegions(other.Trial.GetRegions()))
 		choices := slices.DeleteFunc(slices.Clone(k.groups), func(g *canaryGroup) bool { return g.Borrowed || !g.hosts.Intersects(there) })
 		if len(choices) == 0 || shares[len(shares)-1].Intersects(there) {
 			continue
