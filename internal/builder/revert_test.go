@@ -486,7 +486,7 @@ func TestCommitsThatTouchOrNameACulpritAreReportedBeforeItIsReverted(t *testing.
 	}
 }
 
-func TestOnlyTheOldestCommitsThatTouchOrNameACulpritAreReported(t *testing.T) {
+func TestEachNewCommitThatTouchesACulpritsFilesPutsItsRevertOff(t *testing.T) {
 	w := newRevertWorld(t)
 	const between = "\n1\n2\n3\n4\n"
 	w.change("code", "sound"+between+"old")
@@ -501,8 +501,12 @@ func TestOnlyTheOldestCommitsThatTouchOrNameACulpritAreReported(t *testing.T) {
 	w.commit("Add what " + culprit[:8] + " needs")
 	names := w.git("rev-parse", "HEAD")
 
-	for _, reported := range [][]string{append(touch[:4:4], names), nil} {
-		w.change("code", "bad"+between+fmt.Sprint(len(reported))) // One more is no news.
+	for _, word := range []string{"f", "g", ""} {
+		var reported []string
+		if word != "" {
+			touch = append(touch, w.change("code", "bad"+between+word))
+			reported = slices.Insert(slices.Clone(touch[len(touch)-4:]), 4-len(touch[5:]), names)
+		}
 		if err := w.builder(Config{}).runRevert(t.Context(), job); err != nil {
 			t.Fatal(err)
 		}

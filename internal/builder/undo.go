@@ -69,8 +69,8 @@ func (m *mirror) commitsAfter(ctx context.Context, job *api.RevertJob, tip strin
 	return later, nil
 }
 
-// possibleFixes returns commits after a job's FixesAfter that touch a file of its culprit or name it, oldest first. They are the oldest
-// few of each kind, so that a file which everybody changes cannot put the revert off for ever.
+// possibleFixes returns commits after a job's FixesAfter that touch a file of its culprit or name it, oldest first. They are the newest
+// few of each kind, since a round that reaches those has all earlier ones too.
 func (m *mirror) possibleFixes(ctx context.Context, job *api.RevertJob, later []commit) ([]string, error) {
 	later = later[slices.IndexFunc(later, func(c commit) bool { return c.Id == job.FixesAfter })+1:]
 	if job.FixesAfter == "" || len(later) == 0 {
@@ -90,11 +90,11 @@ func (m *mirror) possibleFixes(ctx context.Context, job *api.RevertJob, later []
 		}
 		touching, err = m.git(ctx, args...)
 	}
-	oldest := func(list string) []string {
+	newest := func(list string) []string {
 		ids := listedIn(list, later)
-		return ids[:min(len(ids), fleet.MaxPossibleFixes)]
+		return ids[max(0, len(ids)-fleet.MaxPossibleFixes):]
 	}
-	return listedIn(strings.Join(slices.Concat(oldest(naming), oldest(touching)), " "), later), err
+	return listedIn(strings.Join(slices.Concat(newest(naming), newest(touching)), " "), later), err
 }
 
 // listedIn returns the ids of those commits that are in a list which git has printed, or have merged one that is.

@@ -53,7 +53,7 @@ func (br *Branch) describeBranch() *judge.Branch {
 	src := br.Spec.Source
 	b := &judge.Branch{
 		ShippedSeq: br.ShippedSeq, ThawedSeq: br.ThawedSeq, Floor: br.FloorSeq, Settings: br.nextDigest,
-		MayHold: fleet.HoldsCommits(src), MayRevert: br.revertsCulprits(), RevertAfter: fleet.RevertAfter(src),
+		MayHold: fleet.HoldsCommits(src), MayRevert: br.revertsCulprits(), RevertAfter: fleet.RevertAfter(src), ProposesIfOutrun: src.GetForge() != nil,
 		HasCanaries: br.HasCanaries(), BuiltElsewhere: br.BuildsElsewhere(), Outage: br.Incident(api.Incident_KIND_PROGRAMS) != nil,
 		Evidence: br.evidence, Find: br.CommitByID, Live: br.liveCommits(), NoCommitIsLive: br.hosts.Stable().GetCommit() == "",
 		Before:   func(c *api.Commit) string { return br.Change(c).Before },

@@ -89,7 +89,7 @@ func (br *Branch) RevertWanted(c *api.Commit) bool {
 		return false
 	}
 	e := br.line.Entry(c)
-	return e != nil && e.Convicted && !e.Fixed
+	return e != nil && e.Convicted && !e.Fixed && !br.described.Live(c)
 }
 
 // RevertPending reports whether a revert of this commit is about to appear on the branch.

@@ -29,6 +29,8 @@ type Branch struct {
 	MayHold, MayRevert bool
 	RevertAfter        time.Duration
 	HasCanaries        bool
+	// ProposesIfOutrun means that a revert onto a tip that has not been tried is only proposed.
+	ProposesIfOutrun bool
 	// BuiltElsewhere means that a team's own CI makes the builds, so none can be asked for.
 	BuiltElsewhere bool
 	// NoCommitIsLive means that the stable release names no commit, or that there is none.

@@ -104,7 +104,7 @@ func (w *walk) decidesRevert(e *Entry, round *api.Round) bool {
 	if !e.Out {
 		return !e.Convicted
 	}
-	return round.Reach >= w.worthARound(e) && (!e.Convicted || w.lostUpTo(t) < w.lastPossibleFix(e))
+	return round.Reach >= w.worthARound(e) && (!e.Convicted || w.lostUpTo(t) < w.lastPossibleFix(e) || w.lossIsStale(e))
 }
 
 // urgencyOfRound puts first the rounds that the train is waiting for. Those that can only confirm what is known take spare slots.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // This file says when a commit that is on trial is named, and when it is reverted.
@@ -38,7 +39,24 @@ func (w *walk) decide(e *Entry) {
 	e.hearing = w.hearingOf(e)
 	e.Outrun = e.Out && (e.Convicted && w.outruns(t) || w.outranHearing(e))
 	e.AwaitsFix = e.Convicted && (!w.triedUpTo(e, w.lostUpTo(t), w.lastPossibleFix(e)) || w.untriedCompanion(e) != nil || t.Open.GetCompanion() != "" ||
-		len(t.Hearing.GetOpen()) > 0)
+		len(t.Hearing.GetOpen()) > 0 || w.lossIsStale(e))
+}
+
+// freshFor is how long a lost round speaks for a busy branch, unless builds take longer.
+const freshFor = 2 * time.Minute
+
+// lossIsStale reports whether a revert that would be pushed onto an untried tip has been held up, while the branch has moved on. It then
+// takes another round, so that the only untried commits are those that no round could have reached.
+func (w *walk) lossIsStale(e *Entry) bool {
+	if !e.Outrun || w.ProposesIfOutrun || e.Revert.GetRefusal() != "" {
+		return false
+	}
+	last := e.Trial.LastLost
+	if later := e.Trial.Last; later.Whole || later.Outcome == api.Round_OUTCOME_LOST {
+		last = later
+	}
+	newest := w.Commits[len(w.Commits)-1]
+	return fleet.Millis(newest.Seen.GetFleetMs()-last.GetEnded().GetFleetMs()) > max(freshFor, w.BuildTakes)
 }
 
 // earlierCommitsLacked returns the earlier commits, still on the branch, without which a commit has last lost. Git does not see

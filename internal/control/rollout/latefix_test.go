@@ -54,6 +54,32 @@ func TestABurstOfPushesDoesNotMakeABranchBusy(t *testing.T) {
 	}
 }
 
+func TestARevertThatWasHeldUpTakesAnotherRoundOnABusyBranch(t *testing.T) {
+	w := newWorld(t)
+	w.failsWhen(func(t tree) bool { return t.has("broken") && !t.has("fix") })
+	next, mayPush := w.Time, false
+	w.afterStep = func() {
+		if w.Time >= next {
+			next += 3 * time.Second
+			w.merge(fmt.Sprint("c", len(w.merged)))
+		}
+		if w.Time%time.Second < step {
+			if w.build(); mayPush {
+				w.revert()
+			}
+		}
+	}
+	w.merge("broken")
+	w.runFor(fleet.RevertAfter(w.Svc().Spec.Source))
+	w.runUntil("the revert being due", func() bool { return w.Entry("broken").Convicted && !w.Entry("broken").AwaitsFix })
+	w.merge("fix")
+	w.runFor(3 * time.Minute)
+	mayPush = true
+	if w.runFor(time.Minute); w.reverted != nil {
+		t.Error("it was reverted three minutes after its fix was merged")
+	}
+}
+
 // revertJobOn returns the first job for the revert of a commit, on a branch that gets another whenever the given time has passed.
 func revertJobOn(t *testing.T, every time.Duration, forge *api.Forge) *api.RevertJob {
 	w := newWorld(t)
