@@ -3464,8 +3464,10 @@ func (x *SteerRequest) GetServiceOrRollout() string {
 type GetCommitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty to search every service.
-	Service       string `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Commit        string `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
+	Service string `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Commit  string `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
+	// If no branch has the commit, look among the hotfixes. The answer then has only the service, and the commit's id.
+	OrHotfix      bool `protobuf:"varint,12600,opt,name=or_hotfix,json=orHotfix,proto3" json:"or_hotfix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3512,6 +3514,13 @@ func (x *GetCommitRequest) GetCommit() string {
 		return x.Commit
 	}
 	return ""
+}
+
+func (x *GetCommitRequest) GetOrHotfix() bool {
+	if x != nil {
+		return x.OrHotfix
+	}
+	return false
 }
 
 type GetCommitResponse struct {
@@ -10490,7 +10499,12 @@ type FinishCommitRequest struct {
 	// A digest of the commands that were run. The result does not count if the service has others by now.
 	CommandsDigest string `protobuf:"bytes,6300,opt,name=commands_digest,json=commandsDigest,proto3" json:"commands_digest,omitempty"`
 	// As in BuildResult. The leader itself reports such a failure.
-	Overdue       bool `protobuf:"varint,8400,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	Overdue bool `protobuf:"varint,8400,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	// As in BuildResult, of the failure and of the control's.
+	Unclear        bool `protobuf:"varint,12600,opt,name=unclear,proto3" json:"unclear,omitempty"`
+	ControlUnclear bool `protobuf:"varint,12601,opt,name=control_unclear,json=controlUnclear,proto3" json:"control_unclear,omitempty"`
+	// A digest of the settings that say whether the output is an image, and for which processor. It is checked like commands_digest.
+	ImageDigest   string `protobuf:"bytes,12602,opt,name=image_digest,json=imageDigest,proto3" json:"image_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -10636,6 +10650,27 @@ func (x *FinishCommitRequest) GetOverdue() bool {
 		return x.Overdue
 	}
 	return false
+}
+
+func (x *FinishCommitRequest) GetUnclear() bool {
+	if x != nil {
+		return x.Unclear
+	}
+	return false
+}
+
+func (x *FinishCommitRequest) GetControlUnclear() bool {
+	if x != nil {
+		return x.ControlUnclear
+	}
+	return false
+}
+
+func (x *FinishCommitRequest) GetImageDigest() string {
+	if x != nil {
+		return x.ImageDigest
+	}
+	return ""
 }
 
 var File_control_proto protoreflect.FileDescriptor
@@ -10918,10 +10953,11 @@ const file_control_proto_rawDesc = "" +
 	"\fACTION_PAUSE\x10\x01\x12\x11\n" +
 	"\rACTION_RESUME\x10\x02\x12\x12\n" +
 	"\x0eACTION_PROMOTE\x10\x03\x12\x10\n" +
-	"\fACTION_ABORT\x10\x04\"D\n" +
+	"\fACTION_ABORT\x10\x04\"b\n" +
 	"\x10GetCommitRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
-	"\x06commit\x18\x02 \x01(\tR\x06commit\"\x8e\t\n" +
+	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x1c\n" +
+	"\tor_hotfix\x18\xb8b \x01(\bR\borHotfix\"\x8e\t\n" +
 	"\x11GetCommitResponse\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x120\n" +
 	"\aawaited\x18\xe8R \x01(\v2\x15.fleetwave.v1.AwaitedR\aawaited\x12\x1a\n" +
@@ -11603,7 +11639,7 @@ const file_control_proto_rawDesc = "" +
 	"\x03job\x18\x88\x04 \x01(\tR\x03job\"=\n" +
 	"\x13ExtendClaimResponse\x12\x12\n" +
 	"\x04lost\x18\x01 \x01(\bR\x04lost\x12\x12\n" +
-	"\x04wait\x18d \x01(\bR\x04wait\"\xed\x03\n" +
+	"\x04wait\x18d \x01(\bR\x04wait\"\xd6\x04\n" +
 	"\x13FinishCommitRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x14\n" +
@@ -11621,7 +11657,10 @@ const file_control_proto_rawDesc = "" +
 	"\x03job\x18\x88\x04 \x01(\tR\x03job\x12&\n" +
 	"\x0econflicts_with\x18\x89\x04 \x03(\tR\rconflictsWith\x12(\n" +
 	"\x0fcommands_digest\x18\x9c1 \x01(\tR\x0ecommandsDigest\x12\x19\n" +
-	"\aoverdue\x18\xd0A \x01(\bR\aoverdue*l\n" +
+	"\aoverdue\x18\xd0A \x01(\bR\aoverdue\x12\x19\n" +
+	"\aunclear\x18\xb8b \x01(\bR\aunclear\x12(\n" +
+	"\x0fcontrol_unclear\x18\xb9b \x01(\bR\x0econtrolUnclear\x12\"\n" +
+	"\fimage_digest\x18\xbab \x01(\tR\vimageDigest*l\n" +
 	"\n" +
 	"Bottleneck\x12\x1a\n" +
 	"\x16BOTTLENECK_UNSPECIFIED\x10\x00\x12\x13\n" +

@@ -77,7 +77,7 @@ func (b *builder) buildHotfix(ctx context.Context, service *api.Service, h *api.
 	if err == nil {
 		b.log.Info("building a hotfix", "service", service.Name, "ref", h.Ref, "commit", fleet.Short(report.Commit))
 		var result api.FinishCommitRequest
-		err = b.build(ctx, &api.ClaimCommitResponse{Service: service, Commit: &api.Commit{Id: report.Commit}, Job: claim.Job}, &result, noLog{})
+		err = b.buildWithLog(ctx, &api.ClaimCommitResponse{Service: service, Commit: &api.Commit{Id: report.Commit}, Job: claim.Job}, &result)
 		report.Build = result.Build
 	}
 	if err == nil {

@@ -109,7 +109,7 @@ func (b *builder) buildTryout(ctx context.Context, service *api.Service, ref str
 	defer releaseSpace()
 	defer space.setBackgroundTask(nil)
 	var result api.FinishCommitRequest
-	if err = b.build(ctx, job, &result, noLog{}); err != nil {
+	if err = b.buildWithLog(ctx, job, &result); err != nil {
 		return err
 	}
 	report.Build = result.Build

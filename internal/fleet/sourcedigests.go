@@ -27,6 +27,15 @@ func CommandsDigest(src *api.Source) string {
 	return digestOfTexts(texts)
 }
 
+// ImageDigest names the settings that decide whether a build's output is unpacked as an image, and which of its variants. It is apart from
+// CommandsDigest because builders of version 0.5.0 do not report it.
+func ImageDigest(service *api.Service) string {
+	if service.GetRun().GetRuntime() != api.Run_RUNTIME_CONTAINER {
+		return digestOfTexts()
+	}
+	return digestOfTexts([]string{service.GetSource().GetPlatform()})
+}
+
 // ReadingDigest names the settings that decide which commits a builder reports, and what it says of them.
 func ReadingDigest(src *api.Source) string {
 	return digestOfTexts([]string{src.GetRepository(), src.GetBranch()}, src.GetPaths(), src.GetInOrder())

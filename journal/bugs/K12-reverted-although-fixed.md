@@ -28,3 +28,12 @@ A revert takes one more round for each other held commit, if there are three to 
 ## Tests
 
 `TestABadCommitDoesNotHideThatThreeOthersWorkTogether`, `TestAnOutageDoesNotUseUpTheRoundOfTheWholeBranch`, and `knownbugs/run K12`.
+
+## A further narrowing: the revert follows its round
+
+On a busy branch two kinds of late fix were missed that a round could have reached.
+
+- Only the oldest four commits that touched the culprit's files were waited for. Builders now report the newest, so each such commit calls for another round. A file that everybody changes now puts the revert off until they pause, while the commit stays held.
+- A revert that was held up, as by an earlier culprit's, was pushed on the strength of a round from long before. Once the branch has moved on for two minutes, or for the time of a build, it now takes another round.
+
+No commit is reverted while a rollout has it, either. The tests are `TestEachNewCommitThatTouchesACulpritsFilesPutsItsRevertOff` and `TestARevertThatWasHeldUpTakesAnotherRoundOnABusyBranch`.

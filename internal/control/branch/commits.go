@@ -254,7 +254,8 @@ func (br Editor) finishCommit(builder string, done *api.FinishCommitRequest) err
 		return rejection.NotFoundf("build %s is not registered", fleet.Short(done.Build))
 	case done.ControlBuild != "" && br.Build(done.ControlBuild) == nil:
 		return rejection.NotFoundf("build %s is not registered", fleet.Short(done.ControlBuild))
-	case done.CommandsDigest != "" && done.CommandsDigest != fleet.CommandsDigest(br.Spec.Source):
+	case done.CommandsDigest != "" && done.CommandsDigest != fleet.CommandsDigest(br.Spec.Source),
+		done.ImageDigest != "" && done.ImageDigest != fleet.ImageDigest(br.Spec):
 		return nil // The job is still wanted, under the new commands.
 	case strings.HasSuffix(done.Job, fleet.ProbeSuffix):
 		if _, wanted := br.WantedJob(done.Job); wanted {
@@ -276,7 +277,7 @@ func (br Editor) finishCommit(builder string, done *api.FinishCommitRequest) err
 	c.Results = withResult(c.Results, br.resultsToKeep(), &api.BuildResult{
 		Without: done.Without, Builder: builder, Ended: br.registry.Now(), TookMs: done.TookMs, Build: done.Build,
 		Failure: fleet.Clip(done.Failure, maxFailureBytes), BuiltFrom: fleet.Line(done.BuiltFrom, maxSubjectBytes), Conflicts: done.Conflicts,
-		Overdue:       done.Overdue,
+		Overdue: done.Overdue, Unclear: done.Unclear,
 		ConflictsWith: slices.DeleteFunc(slices.Clone(done.Without), func(id string) bool { return !slices.Contains(done.ConflictsWith, id) }),
 	})
 	if done.Build == "" {
@@ -353,9 +354,9 @@ func (br *Branch) worthRebuilding(c *api.Commit) bool {
 
 // rebuildOutdated sends the waiting commits that former commands have built back to the builders, once no rollout carries them.
 func (br Editor) rebuildOutdated() {
-	for _, c := range br.Commits {
-		if c.BuiltOtherwise && (c.Seq > br.ShippedSeq || br.overtaken(c)) && // A dry run shares the others with the real state.
-			c.ShippedIn == "" && c.Seq > br.hosts.Running().GetToSeq() && br.Barred(c.Build) == nil {
+	for _, c := range br.window() { // A dry run shares the others with the real state.
+		waits := c.ShippedIn == "" || c.ShipsAgain
+		if c.BuiltOtherwise && waits && !c.Ignored && c.Seq > br.hosts.Running().GetToSeq() && br.Barred(c.Build) == nil {
 			br.startAfresh(c)
 		}
 	}
@@ -374,9 +375,27 @@ func (br Editor) forgetSpareBuilds(e *judge.Entry) {
 	}
 }
 
+// shipAgainIfOutputChanges has the commits that hosts have or are getting built again, if a file names another output or another variant of
+// an image. With other commands alone, hosts are taken to have what was meant.
+func (br Editor) shipAgainIfOutputChanges(spec *api.Service) {
+	old, next := br.Spec.Source, spec.Source
+	newVariant := old.GetPlatform() != next.GetPlatform() && fleet.ImageDigest(br.Spec) != fleet.ImageDigest(spec)
+	if old.GetBuildCommand() == "" || next.GetBuildCommand() == "" || !fleet.SameBranch(old, next) || br.RunsOnce() || old.Output == next.Output && !newVariant {
+		return
+	}
+	for _, release := range []*api.Release{br.hosts.Stable(), br.hosts.Running().GetRelease()} {
+		// If an operator has gone back from a later commit, the train must not undo that.
+		e := br.line.Entry(br.CommitByID(release.GetCommit()))
+		if e != nil && !slices.ContainsFunc(br.line, func(later *judge.Entry) bool { return later.Seq > e.Seq && later.ShippedIn != "" }) {
+			e.Commit.ShipsAgain, e.Commit.BuiltOtherwise = true, true
+		}
+	}
+}
+
 // SourceChanged forgets the failures of the waiting commits, which may have been the fault of the old build settings. With other
 // paths, the commits that have been ignored since the last build may matter after all.
-func (br Editor) SourceChanged(next *api.Source) {
+func (br Editor) SourceChanged(spec *api.Service) {
+	next := spec.Source
 	if next == nil {
 		br.UnreadSinceMs = 0 // There is no branch to read.
 	}
@@ -390,7 +409,9 @@ func (br Editor) SourceChanged(next *api.Source) {
 	if next.GetBuildCommand() == "" {
 		br.endIncident(api.Incident_KIND_BUILDS, br.registry.Now().FleetMs) // No builder could show that any more.
 	}
-	newCommands := next.GetBuildCommand() != "" && fleet.CommandsDigest(br.Spec.Source) != fleet.CommandsDigest(next)
+	newImage := fleet.ImageDigest(br.Spec) != fleet.ImageDigest(spec)
+	newCommands := next.GetBuildCommand() != "" && (fleet.CommandsDigest(br.Spec.Source) != fleet.CommandsDigest(next) || newImage)
+	br.shipAgainIfOutputChanges(spec)
 	for _, e := range br.line {
 		if newCommands {
 			br.forgetSpareBuilds(e)

@@ -22,7 +22,7 @@ func (br *Branch) CopyRecord(allCommits bool) *api.ServiceRecord {
 	record.Commits = slices.Clone(br.Commits)
 	first := lists.At(br.window(), 0).GetSeq()
 	for i, c := range record.Commits {
-		if allCommits || c.Seq > br.ShippedSeq || c.Seq >= first && !c.Ignored || br.overtaken(c) {
+		if allCommits || c.Seq > br.ShippedSeq || c.Seq >= first && !c.Ignored || br.overtaken(c) || c.ShipsAgain {
 			record.Commits[i] = proto.CloneOf(c)
 		}
 	}

@@ -146,7 +146,7 @@ func (br Editor) showLine() {
 		}
 		failures := e.BuildFailures
 		latest := cmp.Or(e.Settled, lists.At(failures, len(failures)-1))
-		if c.Build, c.BuildFailure = latest.GetBuild(), ""; len(slices.DeleteFunc(slices.Clone(failures), (*api.BuildResult).GetOverdue)) > 1 {
+		if c.Build, c.BuildFailure = latest.GetBuild(), ""; e.FailsToBuildClearly() {
 			c.BuildFailure = latest.GetFailure()
 		}
 		c.Builder, c.BuildTookMs, c.Built = latest.GetBuilder(), latest.GetTookMs(), latest.GetEnded()

@@ -90,6 +90,9 @@ func (br *Branch) checkPick(pick *api.Pick, fit func(*api.Commit) bool) error {
 func (br Editor) MarkShipped(r *api.Rollout) {
 	contents := br.ContentsOf(r.Release)
 	for _, c := range br.Commits {
+		if c.ShipsAgain && (c.Seq < r.ToSeq || c.Seq == r.ToSeq && !c.BuiltOtherwise) {
+			c.ShipsAgain = false
+		}
 		if c.Seq <= br.ShippedSeq && !(br.overtaken(c) && c.RevertedBy == "") {
 			continue
 		}

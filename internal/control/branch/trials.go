@@ -57,6 +57,7 @@ func (br Editor) finishRoundBuilds(job judge.Job, builder string, done *api.Fini
 	if tree := round.Suspect.Tree; done.Failure != "" && tree.Commit == c.Id {
 		c.Results = withResult(c.Results, br.resultsToKeep(), &api.BuildResult{
 			Without: tree.Without, Builder: builder, Ended: br.registry.Now(), TookMs: done.TookMs, Failure: round.Suspect.Failure,
+			Unclear: done.Unclear,
 		})
 	}
 	if done.Failure != "" && c.Trial.OnHosts {
@@ -70,6 +71,7 @@ func (br Editor) finishRoundBuilds(job judge.Job, builder string, done *api.Fini
 	case done.Conflicts:
 	case done.Build != "" || done.ControlFailure == "":
 		br.noteBuildsWork(done)
+	case done.ControlUnclear: // The next round goes to another builder.
 	case !cured && round.Control.EarlierBuild != "" && br.canBuild(round.Control.Tree):
 		reason := fmt.Sprintf("commit %s was built before, and now fails to build on %s: %s", fleet.Short(control.GetId()), builder, done.ControlFailure)
 		br.beginIncident(api.Incident_KIND_BUILDS, reason, nil, []string{builder})

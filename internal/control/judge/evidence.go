@@ -112,6 +112,14 @@ func (e Evidence) FirstFailure() *api.Stamp {
 	return nil
 }
 
+// IsUnclear reports whether an attempt has failed in a way that may just as well be its builder's fault, or mere slowness.
+func IsUnclear(r *api.BuildResult) bool { return r.Overdue || r.Unclear }
+
+// FailsToBuildClearly reports whether two attempts have failed in ways that speak against the tree.
+func (e Evidence) FailsToBuildClearly() bool {
+	return len(slices.DeleteFunc(slices.Clone(e.BuildFailures), IsUnclear)) > 1
+}
+
 // WasOverdue reports whether any tree of the commit has been stopped for taking too long.
 func (e *Entry) WasOverdue() bool {
 	return e.Probe.GetOverdue() || slices.ContainsFunc(e.Results, (*api.BuildResult).GetOverdue)

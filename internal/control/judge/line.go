@@ -132,6 +132,7 @@ func (w *walk) examine(c *api.Commit, lacks []string, returning []*Entry) *Entry
 	}
 	e := &Entry{Commit: c, Lacks: lacks, Evidence: w.Evidence(c, lacks, since), Parent: w.parent, returning: returning, RevertedNeeds: w.revertedNeeds(c)}
 	e.ClearedMs, e.failure, e.Waits = max(e.ClearedMs, since), e.Evidence, c.ShippedIn == "" || len(returning) > 0
+	e.Waits = e.Waits || c.ShipsAgain && !c.BuiltOtherwise && c.Seq == w.tip
 	e.laterNeeds, e.neededUpTo = w.laterNeeds(c)
 	if p := e.Parent; w.BuiltElsewhere && p != nil && p.Status < Untried {
 		e.Parent, e.Skips = p.Parent, append(p.Skips, p.Id) // An entry has one child, so they can all share an array.
@@ -205,7 +206,7 @@ func (w *walk) step(c *api.Commit, later []*api.Commit) {
 		return
 	}
 	lacksNeed := len(needed)+len(e.RevertedNeeds)+len(e.laterNeeds) > 0
-	if !e.OnTrial && !lacksNeed {
+	if shipsAgain := c.ShipsAgain && c.ShippedIn != ""; !e.OnTrial && !lacksNeed && !shipsAgain { // Only its output is new.
 		e.OnTrial = w.beginsAFault(e) || guard == unguarded && (w.suspectByProbe(e) || w.beginsALateFault(e, later) || w.beginsTheBranchBadly(e, later))
 	}
 	e.MayBeLeftOut = guard == unguarded

@@ -196,7 +196,7 @@ func (svc *Service) stateOfFailure(e *judge.Entry) *api.CommitState {
 	case e.Fixed || e.Parent != nil && e.Parent.Urgency == judge.Blocking && !e.Parent.Failing(),
 		e.Status == judge.Barred && e.Parent != nil && e.Parent.Waits:
 		return stateFor(fleet.CommitHeld, api.CommitState_REASON_FAILED_BUT_MAY_BE_SOUND)
-	case e.Status == judge.BuildFailed && len(e.FailedOn) < 2 && svc.WorthRetrying(e):
+	case e.Status == judge.BuildFailed && !e.FailsToBuildClearly() && svc.WorthRetrying(e):
 		return stateFor(triedAgain, api.CommitState_REASON_FAILED_TO_BUILD_ONCE)
 	case e.Status == judge.Barred:
 		return stateFor(fleet.CommitFailed, api.CommitState_REASON_BUILD_REJECTED)

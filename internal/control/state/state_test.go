@@ -333,6 +333,7 @@ func TestNothingGrowsWithoutBound(t *testing.T) {
 	size := map[int]int{}
 	for i := range 6001 {
 		commit := fmt.Sprintf("c%04d", i)
+		l.Time += 2 * time.Minute // A rollback can go back two days, and the commits since then are kept.
 		l.Merge(commit)
 		l.Built(commit)
 		id := l.Must(&api.Command{Kind: &api.Command_Depart{Depart: &api.Pick{Seq: uint64(i + 1)}}}).Rollout

@@ -192,6 +192,13 @@ func (a *app) printCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
 	if commit.GetCulpritBecause() != "" && found.Stage == fleet.CommitLive {
 		t.add("Culprit", "it shipped with its fix: "+commit.CulpritBecause)
 	}
+	if flaky := flakyFailure(commit); flaky != nil {
+		label = "Flaky"
+		for line := range strings.Lines(fmt.Sprintf("the same sources failed to build on %s, and passed later: %s", flaky.Builder, flaky.Failure)) {
+			t.add(label, line)
+			label = ""
+		}
+	}
 	if found.Rollout != "" {
 		t.add("Rollout", found.Rollout)
 	}
@@ -227,6 +234,17 @@ func (a *app) printCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
 		}
 		a.printf("\nSee `fleetwave logs build %[1]s`. If the commit is not at fault, run `fleetwave rebuild %[1]s`.", which)
 	}
+}
+
+// flakyFailure returns the latest failed attempt at a tree that has since been built, or nil. The later attempt has replaced its log.
+func flakyFailure(commit *api.Commit) *api.BuildResult {
+	for i, r := range slices.Backward(commit.GetResults()) {
+		isLaterPass := func(later *api.BuildResult) bool { return later.Build != "" && slices.Equal(later.Without, r.Without) }
+		if r.Failure != "" && !r.Overdue && slices.ContainsFunc(commit.Results[i+1:], isLaterPass) {
+			return r
+		}
+	}
+	return nil
 }
 
 // liveOn counts the canaries apart, since they are busy with other builds even when all is well.

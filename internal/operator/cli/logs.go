@@ -25,7 +25,7 @@ func (a *app) buildLogCommand() *cobra.Command {
 	)
 	c := command("build COMMIT", "Print the output of a commit's build",
 		a.connected(func(ctx context.Context, args []string) error {
-			request.Commit = args[0]
+			request.Commit, request.OrHotfix = args[0], true
 			found, err := a.client.GetCommit(ctx, &request)
 			if err == nil {
 				err = a.client.RefreshMemberList(ctx)
