@@ -6792,7 +6792,10 @@ type BuildResult struct {
 	ConflictsWith []string `protobuf:"bytes,520,rep,name=conflicts_with,json=conflictsWith,proto3" json:"conflicts_with,omitempty"`
 	// With a failure: the job was stopped before its timeout, for taking far longer than the service's builds do. That makes a
 	// suspect, but does not show that the commit cannot be built.
-	Overdue       bool `protobuf:"varint,8400,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	Overdue bool `protobuf:"varint,8400,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	// With a failure: the builder cannot tell whether the cause was the commit or itself, as when its disk filled. That makes a suspect
+	// too, and only a round in which the same builder builds the control holds it against the commit.
+	Unclear       bool `protobuf:"varint,12600,opt,name=unclear,proto3" json:"unclear,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6937,6 +6940,13 @@ func (x *BuildResult) GetOverdue() bool {
 	return false
 }
 
+func (x *BuildResult) GetUnclear() bool {
+	if x != nil {
+		return x.Unclear
+	}
+	return false
+}
+
 // One commit on the first-parent line of a service's branch. The fields about its build, its canary run and its blame are
 // derived from the service's results.
 type Commit struct {
@@ -7048,6 +7058,8 @@ type Commit struct {
 	FormerBuilds []string `protobuf:"bytes,6400,rep,name=former_builds,json=formerBuilds,proto3" json:"former_builds,omitempty"`
 	// Its build was made by other commands than the source now has, while it was rolling out.
 	BuiltOtherwise bool `protobuf:"varint,6401,opt,name=built_otherwise,json=builtOtherwise,proto3" json:"built_otherwise,omitempty"`
+	// Hosts have it, but the source now names another output. So it is built again, and ships again unless a later commit does.
+	ShipsAgain bool `protobuf:"varint,12600,opt,name=ships_again,json=shipsAgain,proto3" json:"ships_again,omitempty"`
 	// What its Depends-On trailers name that is no earlier commit or merged request of the branch, and so holds nothing back.
 	UnknownNeeds []string `protobuf:"bytes,8600,rep,name=unknown_needs,json=unknownNeeds,proto3" json:"unknown_needs,omitempty"`
 	// Only in a status, a webhook, and a list that asks for it.
@@ -7497,6 +7509,13 @@ func (x *Commit) GetFormerBuilds() []string {
 func (x *Commit) GetBuiltOtherwise() bool {
 	if x != nil {
 		return x.BuiltOtherwise
+	}
+	return false
+}
+
+func (x *Commit) GetShipsAgain() bool {
+	if x != nil {
+		return x.ShipsAgain
 	}
 	return false
 }
@@ -9020,7 +9039,7 @@ const file_fleet_proto_rawDesc = "" +
 	"STATE_OPEN\x10\x01\x12\x10\n" +
 	"\fSTATE_MERGED\x10\x02\x12\x12\n" +
 	"\x0eSTATE_DECLINED\x10\x03\x12\x13\n" +
-	"\x0fSTATE_WITHDRAWN\x10\x04\"\xe8\x03\n" +
+	"\x0fSTATE_WITHDRAWN\x10\x04\"\x83\x04\n" +
 	"\vBuildResult\x12\x18\n" +
 	"\awithout\x18\x01 \x03(\tR\awithout\x12\x18\n" +
 	"\abuilder\x18\x02 \x01(\tR\abuilder\x12)\n" +
@@ -9038,7 +9057,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\rcontrol_build\x18\f \x01(\tB\x02\x18\x01R\fcontrolBuild\x12'\n" +
 	"\rafter_control\x18\r \x01(\bB\x02\x18\x01R\fafterControl\x12&\n" +
 	"\x0econflicts_with\x18\x88\x04 \x03(\tR\rconflictsWith\x12\x19\n" +
-	"\aoverdue\x18\xd0A \x01(\bR\aoverdue\"\x8d\x12\n" +
+	"\aoverdue\x18\xd0A \x01(\bR\aoverdue\x12\x19\n" +
+	"\aunclear\x18\xb8b \x01(\bR\aunclear\"\xaf\x12\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -9109,7 +9129,9 @@ const file_fleet_proto_rawDesc = "" +
 	"\rprobe_excused\x18\x8fG \x03(\v2\x13.fleetwave.v1.StampR\fprobeExcused\x12(\n" +
 	"\x0fspared_rebuilds\x18\x8eG \x01(\rR\x0esparedRebuilds\x12$\n" +
 	"\rformer_builds\x18\x802 \x03(\tR\fformerBuilds\x12(\n" +
-	"\x0fbuilt_otherwise\x18\x812 \x01(\bR\x0ebuiltOtherwise\x12$\n" +
+	"\x0fbuilt_otherwise\x18\x812 \x01(\bR\x0ebuiltOtherwise\x12 \n" +
+	"\vships_again\x18\xb8b \x01(\bR\n" +
+	"shipsAgain\x12$\n" +
 	"\runknown_needs\x18\x98C \x03(\tR\funknownNeeds\x120\n" +
 	"\x05state\x18\xfcC \x01(\v2\x19.fleetwave.v1.CommitStateR\x05state\"8\n" +
 	"\x04Tree\x12\x16\n" +

@@ -20,4 +20,4 @@ A tryout of a commit that is on the branch replaces that commit's log.
 
 ## Test
 
-The regression script UW7, and `TestTheBuildOfAHotfixHasALog`.
+`hotfix.txtar`, and the regression script UW7, which has a case for tryouts.
