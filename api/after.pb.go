@@ -83,7 +83,9 @@ type Awaited struct {
 	Commit string         `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
 	Reason Awaited_Reason `protobuf:"varint,3,opt,name=reason,proto3,enum=fleetwave.v1.Awaited_Reason" json:"reason,omitempty"`
 	// It was live in an earlier service, which has rolled it back.
-	Withdrawn     bool `protobuf:"varint,4,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	Withdrawn bool `protobuf:"varint,4,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	// The commit is a revert, and earlier_service comes after this service. It must first stop using what the revert takes away.
+	IsLater       bool `protobuf:"varint,5,opt,name=is_later,json=isLater,proto3" json:"is_later,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +144,13 @@ func (x *Awaited) GetReason() Awaited_Reason {
 func (x *Awaited) GetWithdrawn() bool {
 	if x != nil {
 		return x.Withdrawn
+	}
+	return false
+}
+
+func (x *Awaited) GetIsLater() bool {
+	if x != nil {
+		return x.IsLater
 	}
 	return false
 }
@@ -511,12 +520,13 @@ var File_after_proto protoreflect.FileDescriptor
 
 const file_after_proto_rawDesc = "" +
 	"\n" +
-	"\vafter.proto\x12\ffleetwave.v1\"\xe3\x01\n" +
+	"\vafter.proto\x12\ffleetwave.v1\"\xfe\x01\n" +
 	"\aAwaited\x12'\n" +
 	"\x0fearlier_service\x18\x01 \x01(\tR\x0eearlierService\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x124\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x1c.fleetwave.v1.Awaited.ReasonR\x06reason\x12\x1c\n" +
-	"\twithdrawn\x18\x04 \x01(\bR\twithdrawn\"C\n" +
+	"\twithdrawn\x18\x04 \x01(\bR\twithdrawn\x12\x19\n" +
+	"\bis_later\x18\x05 \x01(\bR\aisLater\"C\n" +
 	"\x06Reason\x12\x13\n" +
 	"\x0fREASON_NOT_LIVE\x10\x00\x12\x0f\n" +
 	"\vREASON_HELD\x10\x01\x12\x13\n" +

@@ -129,3 +129,12 @@ func DescribeAwaited(a *api.Awaited) string {
 	}
 	return fmt.Sprintf("commit %s %s %s", Short(a.Commit), state, a.EarlierService)
 }
+
+// ExplainAwaited also says why a service waits for that.
+func ExplainAwaited(a *api.Awaited, service string) string {
+	if a.IsLater {
+		return fmt.Sprintf("%[1]s, and a revert reaches %[2]s only when %[3]s no longer uses what it takes away. If %[3]s cannot ship that commit, "+
+			"take both back with `fleetwave rollback %[2]s --to COMMIT`", DescribeAwaited(a), service, a.EarlierService)
+	}
+	return fmt.Sprintf("%s, and %s comes after that", DescribeAwaited(a), service)
+}

@@ -15,7 +15,7 @@ import (
 
 // deriveAwaited lists the commits that have a note, and those that could get one.
 func (br Editor) deriveAwaited() {
-	if br.awaited, br.mayAwait = nil, nil; len(br.Spec.After) == 0 {
+	if br.awaited, br.mayAwait = nil, nil; len(br.Spec.After)+len(br.Followers) == 0 {
 		return
 	}
 	stable := br.ContentsOf(br.hosts.Stable())
@@ -113,7 +113,7 @@ func (br *Branch) rejectAwaited(awaited *api.Awaited) error {
 	if awaited == nil {
 		return nil
 	}
-	return rejection.Conflictf("%s, and %s comes after that: see `fleetwave where %s`", fleet.DescribeAwaited(awaited), br.Name(), fleet.Short(awaited.Commit))
+	return rejection.Conflictf("%s: see `fleetwave where %s`", fleet.ExplainAwaited(awaited, br.Name()), fleet.Short(awaited.Commit))
 }
 
 // checkMayFree refuses to free a commit that only an earlier service holds.

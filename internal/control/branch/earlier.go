@@ -102,6 +102,11 @@ func (v *earlierView) awaits(later *Branch, c *api.Commit) *api.Awaited {
 			return &api.Awaited{EarlierService: v.Name(), Commit: older.Id, Reason: min(v.whyNotLive(older), api.Awaited_REASON_HELD)}
 		}
 	}
+	if v.goesFirstIn(later, own) {
+		return nil
+	} else if v.isLosing(own) && !later.uses(c) {
+		return &api.Awaited{EarlierService: v.Name(), Commit: c.Id}
+	}
 	// A commit that was reverted there, and that no build of the later service has, is gone from both.
 	if gone := c.Ignored && v.lets(v.CommitByID(own.RevertedBy)); gone || v.lets(own) {
 		return nil
@@ -141,9 +146,10 @@ func (v *earlierView) whyNotLive(c *api.Commit) api.Awaited_Reason {
 	return api.Awaited_REASON_NOT_LIVE
 }
 
-// NoteEarlier brings the notes up to date with all the services that this one comes after, the earliest first. withdrawn has the commits
-// that one of them has just rolled back. It reports whether anything has changed, and then Review must follow.
-func (br Editor) NoteEarlier(earlier []*Branch, withdrawn map[string]bool) (changed bool) {
+// NoteEarlier brings the notes up to date with all the services that this one comes after, the earliest first, and with those that come
+// after it. withdrawn has the commits that an earlier one has just rolled back. It reports whether anything has changed, and then Review must
+// follow.
+func (br Editor) NoteEarlier(earlier, later []*Branch, withdrawn map[string]bool) (changed bool) {
 	views := make([]*earlierView, len(earlier))
 	for i, other := range earlier {
 		views[i] = other.viewFor(br.Branch)
@@ -165,6 +171,9 @@ func (br Editor) NoteEarlier(earlier []*Branch, withdrawn map[string]bool) (chan
 			awaited.Withdrawn = wasWithdrawn
 		} else if wasWithdrawn && len(views) > 0 && !Skipped(c) && !br.raiseFloorToFix(views, c) {
 			awaited = c.Awaited
+		}
+		if awaited == nil && len(c.Reverts) > 0 && !stable.Has(c) {
+			awaited = br.awaitedInLater(later, c)
 		}
 		if awaited != c.Awaited && !proto.Equal(awaited, c.Awaited) {
 			c.Awaited, changed = awaited, true

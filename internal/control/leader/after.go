@@ -2,7 +2,6 @@ package leader
 
 import (
 	"cmp"
-	"fmt"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -57,7 +56,7 @@ func (s *service) servingRolledBack(svc *state.Service) *roaring.Bitmap {
 func explainAwaited(svc *state.Service, c *api.Commit) string {
 	e := svc.Line().Entry(c)
 	awaited := svc.AwaitedBy(e)
-	text := fmt.Sprintf("%s, and %s comes after that", fleet.DescribeAwaited(awaited), svc.Name())
+	text := fleet.ExplainAwaited(awaited, svc.Name())
 	if e.Hold != nil {
 		text += ". " + whoWaits(svc, e)
 	}

@@ -72,6 +72,7 @@ func (s *State) changeInOrder(cmd *api.Command) Result {
 	if hasFollowers && (!svc.Outlook().Equal(before.outlook) || !slices.Equal(before.after, svc.Spec.After)) {
 		s.tellLater(svc, cmd, before.live, before.goal)
 	}
+	s.noteRevertsInChain(svc, before.after)
 	return result
 }
 
@@ -115,12 +116,17 @@ func (s *State) tellLater(svc *Service, cmd *api.Command, wasLive *api.Release, 
 
 // noteEarlier brings a service's notes up to date. It owes the rollback if it has any of the withdrawn commits.
 func (s *State) noteEarlier(svc *Service, withdrawn map[string]bool, due *api.DueRollback) {
-	var earlier []*branch.Branch
+	var earlier, later []*branch.Branch
+	if svc.HasRevertUnderWay() {
+		for _, other := range s.LaterThan(svc) {
+			later = append(later, other.Branch)
+		}
+	}
 	for _, other := range s.EarlierThan(svc) {
 		earlier = append(earlier, other.Branch)
 	}
 	waited := svc.AwaitingCommits()
-	changed := svc.editBranch().NoteEarlier(earlier, withdrawn)
+	changed := svc.editBranch().NoteEarlier(earlier, later, withdrawn)
 	if owes := len(withdrawn) > 0 && svc.editTrack().OweRollback(due); changed || owes {
 		s.refresh(svc)
 		svc.editBranch().NoteLetThrough(waited)

@@ -20,7 +20,7 @@ func (svc *Service) AwaitedBy(e *judge.Entry) *api.Awaited {
 // behindEarlier is the part of StateOf for a commit that waits for an earlier service. Trouble of its own matters more, and so does
 // its build while the other service is getting on.
 func (svc *Service) behindEarlier(c *api.Commit, st *api.CommitState) *api.CommitState {
-	if len(svc.Spec.After) == 0 {
+	if len(svc.Spec.After)+len(svc.Followers) == 0 {
 		return st
 	}
 	e := svc.Line().Entry(c)

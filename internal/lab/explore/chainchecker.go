@@ -71,6 +71,7 @@ func (k *chainChecker) Committed(cmd *api.Command, result state.Result) {
 		return
 	}
 	if r := svc.Running(); r != nil && r.StageIndex == 0 {
+		k.checkRevertOrder(svc, r.Release)
 		k.checkAdmission(svc, r.Release, true)
 	}
 	for _, round := range svc.CanaryRounds {
