@@ -66,7 +66,9 @@ func (c checkout) writeFiles(ctx context.Context, commit string) error {
 	err := c.switchTo(ctx, commit)
 	diskFull := stopWatching()
 	switch exit, exited := errors.AsType[*sandbox.ExitError](err); {
-	case err == nil || ctx.Err() != nil || !exited || killed(exit):
+	case err == nil:
+		return c.showWholeHistory(ctx, commit)
+	case ctx.Err() != nil || !exited || killed(exit):
 		return err
 	case diskFull:
 		return fmt.Errorf("the checkout failed with this builder's disk full: make room in %s", filepath.Dir(c.mirror.folder()))
@@ -75,6 +77,17 @@ func (c checkout) writeFiles(ctx context.Context, commit string) error {
 		return damage
 	}
 	return badCommit("the commit cannot be checked out: %v", err)
+}
+
+// showWholeHistory has a commit that leaves others out follow the one that it stands for, in this checkout alone. A version that the build
+// takes from `git describe`, or from the number of commits, then does not go back.
+func (c checkout) showWholeHistory(ctx context.Context, commit string) error {
+	originals, err := c.mirror.standsFor(ctx, "-1", commit)
+	if len(originals) == 0 {
+		return err
+	}
+	_, err = c.preparer().git(ctx, c.dir, "replace", "--force", "--graft", commit, originals[0])
+	return err
 }
 
 // realPath follows the symlinks in a path of the checkout, as its commands would.

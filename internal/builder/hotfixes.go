@@ -151,8 +151,13 @@ func findRef(ctx context.Context, dir string, src *api.Source, ref string) (stri
 }
 
 // newestOfBranchIn returns the newest commit up to a tip that another commit contains. It follows first parents.
+// A commit that Fleetwave has made counts as the one that it stands for.
 func (m *mirror) newestOfBranchIn(ctx context.Context, tip, commit string) (string, error) {
-	lacking, err := m.log(ctx, "--first-parent", tip, "^"+commit)
+	originals, err := m.standsFor(ctx, commit, "^"+tip)
+	if err != nil {
+		return "", err
+	}
+	lacking, err := m.log(ctx, append([]string{"--first-parent", tip, "--not", commit}, originals...)...)
 	switch {
 	case err != nil:
 		return "", err
@@ -184,7 +189,11 @@ func (b *builder) reportCarriers(ctx context.Context, listed *api.GetServiceResp
 // findCarriers returns the first commit that completes a hotfix's change: a merge of it, a squash, or the last of its cherry-picks. Before that
 // come those that may have brought a part of it. Only the files count: a merge or a pick can name the hotfix, and leave its change out.
 func (m *mirror) findCarriers(ctx context.Context, h *api.Hotfix, head string) (carriers []string, err error) {
-	line, err := m.log(ctx, "--first-parent", head, "^"+h.From, "^"+cmp.Or(h.SearchAfter, h.From))
+	originals, err := m.standsFor(ctx, "-1", h.From)
+	if err != nil {
+		return nil, err
+	}
+	line, err := m.log(ctx, append([]string{"--first-parent", head, "--not", h.From, cmp.Or(h.SearchAfter, h.From)}, originals...)...)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -93,5 +94,52 @@ func TestOnlyABranchOrTagOnTopOfWhatHostsRunIsAHotfix(t *testing.T) {
 		if failure, _ := commitFailure(err); !strings.Contains(failure, want) {
 			t.Errorf("%s gives %v, and not %q", ref, err, want)
 		}
+	}
+}
+
+func TestToMergeAHotfixKeepsTheCommitsThatHostsLack(t *testing.T) {
+	w := newWorld(t)
+	before := w.commitFiles("a", "1")
+	held := w.commitFiles("risky", "1")
+	live := w.commitFiles("other", "1")
+	w.git("tag", "v2")
+	b := w.builder(Config{})
+	b.pollDir = t.TempDir()
+	m := w.mirror(b)
+	made, err := m.without(t.Context(), w.service.Source, live, []*api.Change{{Commit: held, Before: before}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := m.git(t.Context(), "update-ref", "refs/made", made); err != nil {
+		t.Fatal(err)
+	}
+	w.git("fetch", m.dir, "refs/made")
+	w.git("checkout", "-b", "fix", made)
+	fix := w.commitFiles("a", "fixed")
+
+	h, report := &api.Hotfix{Ref: "fix", OnTopOf: made, From: made, Live: live}, &api.HotfixReport{}
+	if err := b.fetchHotfix(t.Context(), w.service.Source, h, report); err != nil || report.Base != live || report.From != made || !report.OnTop {
+		t.Errorf("the ref gives %v, %v", report, err)
+	}
+	w.git("checkout", "main")
+	w.git("merge", "--no-edit", "fix")
+	if files := w.git("ls-files"); !strings.Contains(files, "risky") {
+		t.Errorf("the branch is left with %q", files)
+	}
+	merge := w.git("rev-parse", "HEAD")
+	if err := m.obtain(t.Context(), w.service.Source, merge); err != nil {
+		t.Fatal(err)
+	}
+	h.Commit = fix
+	if got, err := m.findCarriers(t.Context(), h, merge); err != nil || !slices.Equal(got, []string{merge}) {
+		t.Errorf("its carriers are %v, %v", got, err)
+	}
+
+	c := checkout{dir: t.TempDir(), mirror: m, account: m.account()}
+	if err := errors.Join(c.initialize(t.Context(), "sha1", false, ""), c.writeFiles(t.Context(), made)); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := c.preparer().git(t.Context(), c.dir, "log", "-2", "--format=%H"); err != nil || got != made+"\n"+live {
+		t.Errorf("a build sees the history %q, %v", got, err)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -178,11 +179,14 @@ func records(commits []commit) (all []*api.Commit) {
 
 // without returns a commit, on no branch, that is like the given one but lacks some changes. Every builder makes the same
 // commit, whenever it does so. The given commit may be one of those changes, or come before some of them.
+//
+// Its parent is from before the oldest of the changes. People make hotfixes on top of it, and git would otherwise take the merge of one
+// for a decision to remove those changes from the branch.
 func (m *mirror) without(ctx context.Context, src *api.Source, commit string, changes []*api.Change) (string, error) {
 	if err := m.obtain(ctx, src, commit); err != nil || len(changes) == 0 {
 		return commit, err
 	}
-	tree, list := commit, ""
+	tree, parent, list := commit, commit, ""
 	var conflicts conflictsWith
 	var gone []*api.Change
 	for _, change := range slices.Backward(changes) {
@@ -201,7 +205,7 @@ func (m *mirror) without(ctx context.Context, src *api.Source, commit string, ch
 			if errors.Is(err, errConflict) && len(src.Paths) > 0 {
 				undone, err = m.undoWithin(ctx, src.Paths, tree, commit, change, gone)
 			}
-			gone = append(gone, change)
+			gone, parent = append(gone, change), change.Before
 		}
 		switch {
 		case errors.Is(err, errConflict):
@@ -220,9 +224,24 @@ func (m *mirror) without(ctx context.Context, src *api.Source, commit string, ch
 		return "", err
 	}
 	date := "@" + seconds + " +0000"
-	message := fmt.Sprintf("Build %s without commits that are or may be bad\n\nThese are left out:\n%s", fleet.Short(commit), list)
+	message := fmt.Sprintf("Build %s without commits that are or may be bad\n\nThese are left out:\n%s\n%s%s\n", fleet.Short(commit), list, standsForTrailer, commit)
 	account := m.account().with(fleetwaveAsAuthor...).with("GIT_AUTHOR_DATE="+date, "GIT_COMMITTER_DATE="+date)
-	return account.git(ctx, m.dir, "commit-tree", "-p", commit, "-m", message, tree+"^{tree}")
+	return account.git(ctx, m.dir, "commit-tree", "-p", parent, "-m", message, tree+"^{tree}")
+}
+
+const standsForTrailer = "Fleetwave-Stands-For: "
+
+var standsForLine = regexp.MustCompile(`(?m)^` + standsForTrailer + `([0-9a-f]{40,64})$`)
+
+// standsFor returns the commits of the branch from which the method without has made any of some commits, if they are here.
+func (m *mirror) standsFor(ctx context.Context, revisions ...string) (originals []string, err error) {
+	commits, err := m.log(ctx, revisions...)
+	for _, c := range commits {
+		if found := standsForLine.FindStringSubmatch(c.body); found != nil && m.has(ctx, found[1]) {
+			originals = append(originals, found[1])
+		}
+	}
+	return originals, err
 }
 
 // undoWithin is undo, but leaves alone the files outside some paths that have been edited since.

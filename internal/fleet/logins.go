@@ -78,6 +78,34 @@ func SpecWithoutLogins(spec *api.Service) *api.Service {
 	return spec
 }
 
+// RestoreLogins puts the logins of a stored file, which may be nil, where another file has the very same addresses with their logins hidden.
+// It refuses a hidden login in any other address: the stored one must not be sent to another site, and the placeholder is no login.
+func RestoreLogins(spec, stored *api.Service) error {
+	restore := func(key string, address *string, known ...string) error {
+		if !HasLogin(strings.Replace(*address, "//***@", "//user@", 1)) || hideLogin(*address) != *address {
+			return nil
+		}
+		known = slices.DeleteFunc(known, func(other string) bool { return !HasLogin(other) || hideLogin(other) != *address })
+		if known = slices.Compact(slices.Sorted(slices.Values(known))); len(known) != 1 {
+			return fmt.Errorf("%s has *** in place of a login, as `fleetwave config` prints it for those who are no admin: put the real one there", key)
+		}
+		*address = known[0]
+		return nil
+	}
+	var errs []error
+	if spec.Source != nil {
+		errs = append(errs, restore("source.repository", &spec.Source.Repository, stored.GetSource().GetRepository()))
+	}
+	for _, c := range spec.GetPolicy().GetComparisons() {
+		var known []string
+		for _, other := range stored.GetPolicy().GetComparisons() {
+			known = append(known, other.Prometheus)
+		}
+		errs = append(errs, restore("rollout.compare", &c.Prometheus, known...))
+	}
+	return errors.Join(errs...)
+}
+
 // PolicyWithoutLogins hides the logins of a policy's comparisons, in a copy. If there are none, it returns the policy itself.
 func PolicyWithoutLogins(policy *api.Policy) *api.Policy {
 	hasLogin := func(c *api.Comparison) bool { return HasLogin(c.Prometheus) }

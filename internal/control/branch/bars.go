@@ -77,6 +77,7 @@ func (br Editor) AddBar(release *api.Release, bar *api.Bar) bool {
 		return false
 	}
 	bar.Build, bar.Settings, bar.Made = release.Build, SettingsDigest(release.Run), br.registry.Now()
+	bar.File = FileDigest(release.Run)
 	br.Bars, br.bars[bar.Build] = append(br.Bars, bar), bar
 
 	succeeded := func(r *api.Rollout) bool {

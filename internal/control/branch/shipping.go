@@ -193,3 +193,6 @@ func (br *Branch) bringsUnshipped(release *api.Release, tip *api.Commit) bool {
 
 // SettingsDigest names one version of the settings.
 func SettingsDigest(run *api.Run) string { return fleet.ReleaseID("", run) }
+
+// FileDigest names a run section as its file has it, whatever the versions of its secrets.
+func FileDigest(run *api.Run) string { return SettingsDigest(fleet.WithoutVersions(run)) }

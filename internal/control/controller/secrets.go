@@ -33,7 +33,7 @@ func (c control) SetSecret(ctx context.Context, req *api.SetSecretRequest) (*api
 		}
 		c.Identity.Authority().EncryptSecret(secret, req.Value)
 		return &api.Command{
-			Key: req.Key, RollOut: req.RollOut, Retry: req.Retry, SameSecret: same, ByDeployer: !byAdmin(ctx),
+			Key: req.Key, RollOut: req.RollOut, Retry: req.Retry, SameSecret: same, ByDeployer: !byAdmin(ctx), Reason: req.Reason,
 			Receipt: &api.OrderReceipt{Salt: s.salt}, Kind: &api.Command_SetSecret{SetSecret: secret},
 		}
 	}

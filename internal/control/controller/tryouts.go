@@ -14,7 +14,8 @@ import (
 )
 
 func (control) Try(ctx context.Context, req *api.TryRequest) (*api.TryResponse, error) {
-	result, err := termOf(ctx).order(ctx, &api.Command{Key: req.Key, Service: req.Service, Kind: &api.Command_Try{Try: req}})
+	byList := fleet.RoleFor(caller(ctx), req.Service) != api.Role_ROLE_ADMIN
+	result, err := termOf(ctx).order(ctx, &api.Command{Key: req.Key, Service: req.Service, ByList: byList, Kind: &api.Command_Try{Try: req}})
 	if err != nil {
 		return nil, err
 	}

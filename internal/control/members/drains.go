@@ -1,7 +1,10 @@
 package members
 
 import (
+	"cmp"
 	"fmt"
+	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -36,12 +39,7 @@ func (reg Editor) changeDrain(by string, change *api.ChangeNodeRequest) error {
 		return err
 	}
 	if change.Action == api.ChangeNodeRequest_ACTION_UNDRAIN {
-		if !hosts.Intersects(reg.draining) {
-			return rejection.NotFoundf("there is no drain to end among %s: `fleetwave hosts` shows which are drained", subject)
-		}
-		reg.setDrain(hosts, nil)
-		reg.Record(by, "ended the drain of %s%s", subject, fleet.Suffix(": ", change.Reason))
-		return nil
+		return reg.undrain(by, change, roaring.And(hosts, reg.draining), subject)
 	}
 
 	switch hosts.And(reg.AllHosts()); {
@@ -64,9 +62,13 @@ func (reg Editor) changeDrain(by string, change *api.ChangeNodeRequest) error {
 		subject += fmt.Sprint(" for ", fleet.Millis(change.ForMs))
 	}
 	reg.changeHosts(hosts, func(n *api.Node) {
-		if n.Drain == nil || drain.UntilFleetMs == 0 || n.Drain.UntilFleetMs != 0 && n.Drain.UntilFleetMs <= drain.UntilFleetMs {
-			n.Drain = drain
+		drains := reg.drainsOf(n)
+		if own := slices.IndexFunc(drains, func(d *api.HostDrain) bool { return d.By == by }); own < 0 {
+			drains = append(drains, drain)
+		} else if endOf(drains[own]) <= endOf(drain) {
+			drains[own] = drain
 		}
+		n.Drain = joinDrains(drains, n.Drain.GetShared() || len(drains) > 1)
 	})
 	if change.AllowStop {
 		reg.services.WaiveFloor(hosts)
@@ -74,6 +76,57 @@ func (reg Editor) changeDrain(by string, change *api.ChangeNodeRequest) error {
 	reg.Record(by, "ordered the drain of %s: %s", subject, change.Reason)
 	return nil
 }
+
+// undrain ends the operator's own drains of some drained hosts. One who has none may end a colleague's, as one may thaw a colleague's
+// freeze, unless several have drained them: the repair that the other drain was for may be under way.
+func (reg Editor) undrain(by string, change *api.ChangeNodeRequest, hosts *roaring.Bitmap, subject string) error {
+	if hosts.IsEmpty() {
+		return rejection.NotFoundf("there is no drain to end among %s: `fleetwave hosts` shows which are drained", subject)
+	}
+	isOwn := func(d *api.HostDrain) bool { return d.By == by }
+	first, hasOwn, shared := reg.Host(hosts.Minimum()), false, false
+	for number := range roaring.Values(hosts) {
+		n := reg.Host(number)
+		hasOwn = hasOwn || slices.ContainsFunc(reg.drainsOf(n), isOwn)
+		shared = shared || n.Drain.Shared || n.Drain.By != first.Drain.By
+	}
+	switch {
+	case change.All || !hasOwn && !shared:
+		reg.setDrain(hosts, nil)
+	case hasOwn:
+		reg.changeHosts(hosts, func(n *api.Node) { n.Drain = joinDrains(slices.DeleteFunc(reg.drainsOf(n), isOwn), true) })
+	default:
+		return rejection.Conflictf("you have no drain among %s, and several operators have drained hosts there, as %s has %s (%s): "+
+			"once none of them needs that any more, add --all", subject, first.Drain.By, first.Name, first.Drain.Reason)
+	}
+	stay := fleet.FirstNames(reg.HostNames(roaring.And(hosts, reg.draining)))
+	reg.Record(by, "ended the drain of %s%s%s", subject, fleet.Suffix(", but not others' drains of ", stay), fleet.Suffix(": ", change.Reason))
+	return nil
+}
+
+// drainsOf returns each operator's drain of a host, unless its time is up.
+func (reg Editor) drainsOf(n *api.Node) []*api.HostDrain {
+	if n.Drain == nil {
+		return nil
+	}
+	longest := fleet.ShallowCopy(n.Drain)
+	longest.Others, longest.Shared = nil, false
+	isOver := func(d *api.HostDrain) bool { return endOf(d) <= reg.Now().FleetMs }
+	return append([]*api.HostDrain{longest}, slices.DeleteFunc(slices.Clone(n.Drain.Others), isOver)...)
+}
+
+// joinDrains returns the drain that lasts longest, with the others in it, or nil if there is none.
+func joinDrains(drains []*api.HostDrain, shared bool) *api.HostDrain {
+	if len(drains) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(drains, func(a, b *api.HostDrain) int { return cmp.Compare(endOf(b), endOf(a)) })
+	joined := fleet.ShallowCopy(drains[0])
+	joined.Others, joined.Shared = drains[1:], shared
+	return joined
+}
+
+func endOf(d *api.HostDrain) int64 { return cmp.Or(d.UntilFleetMs, math.MaxInt64) }
 
 // setDrain ends the hosts' drains if it is given none.
 func (reg Editor) setDrain(hosts *roaring.Bitmap, drain *api.HostDrain) {

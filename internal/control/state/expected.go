@@ -11,6 +11,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/rejection"
 	"github.com/fleetwave/fleetwave/internal/fleet"
+	"github.com/fleetwave/fleetwave/internal/support/lists"
 )
 
 // This file refuses an order that was given in another state than the present one. See journal/stale-orders.md.
@@ -49,13 +50,13 @@ var fileReadings = []func(*api.Service) map[string]string{valuesOf, fleet.Descri
 
 func checksum(text string) uint32 { return crc32.ChecksumIEEE([]byte(text)) }
 
-// checkNothingTakenBack refuses a file that looks like an older copy: it sets something back to what it was before another
-// operator's recent change, which this one is not known to have.
+// checkNothingTakenBack refuses a file that looks like an older copy: it sets something back to what it was before a recent
+// change, which this copy is not known to have had. People and jobs may share a key, so the operator's name does not show that.
 func (s *State) checkNothingTakenBack(svc *Service, cmd *api.Command) error {
 	spec := proto.CloneOf(cmd.GetApplyService())
 	fleet.FillDefaults(spec)
 	for _, read := range fileReadings {
-		if undone := s.takenBack(svc, cmd.By, read(svc.Spec), read(spec)); undone != nil {
+		if undone := s.takenBack(svc, cmd, read(svc.Spec), read(spec), read(withoutRejected(svc))); undone != nil {
 			return rejection.Conflictf("this may be an older copy of the file of %s: it takes back %s. Update it or, if that is meant, add --take-back",
 				svc.Name(), fleet.Line(strings.Join(undone, "; "), fleet.MaxTroubleBytes))
 		}
@@ -63,15 +64,28 @@ func (s *State) checkNothingTakenBack(svc *Service, cmd *api.Command) error {
 	return nil
 }
 
-// takenBack lists the keys that would return to any of their former values, past a change that an operator is not known to have.
-func (s *State) takenBack(svc *Service, by string, now, next map[string]string) (undone []string) {
+// withoutRejected returns a service's file with the settings that hosts are to have.
+func withoutRejected(svc *Service) *api.Service {
+	spec := fleet.ShallowCopy(svc.Spec)
+	spec.Run = svc.ComingSettings()
+	return spec
+}
+
+// copySum names an order's operator together with its copy of the file.
+func copySum(cmd *api.Command) uint32 { return checksum(cmd.By + "\x00" + cmd.FileCopy) }
+
+// takenBack lists the keys that would return to any of their former values, past a change that an order's file is not known to have had.
+// An operator who knows a change may take it back from any copy if hosts are not to get it anyway, or if the order names the present version.
+func (s *State) takenBack(svc *Service, cmd *api.Command, now, next, inForce map[string]string) (undone []string) {
 	for _, key := range fleet.DifferingKeys(now, next) {
 		keySum, valueSum, former := checksum(key), checksum(next[key]), false
+		anyCopyMay := cmd.IfFileVersion != nil || next[key] == inForce[key]
 		for _, c := range svc.FileChanges {
 			if c.Key != keySum || !s.stillGuards(c) {
 				continue
 			}
-			if former = former || c.FormerValue == valueSum; former && !slices.Contains(c.KnownTo, by) {
+			known := slices.Contains(c.KnownTo, cmd.By) && (anyCopyMay || slices.Contains(c.KnownIn, copySum(cmd)))
+			if former = former || c.FormerValue == valueSum; former && !known {
 				undone = append(undone, keyName(key)+", changed by "+c.KnownTo[0])
 				break
 			}
@@ -85,7 +99,8 @@ func (s *State) stillGuards(c *api.FileChange) bool {
 }
 
 // noteFileChanges is called just before spec replaces a service's file.
-func (s *State) noteFileChanges(svc *Service, by string, spec *api.Service) {
+func (s *State) noteFileChanges(svc *Service, cmd *api.Command, spec *api.Service) {
+	by := cmd.By
 	if svc.Spec == spec || svc.Deleted { // The service is new.
 		svc.FileChanges = nil
 		svc.FileVersion++
@@ -98,6 +113,11 @@ func (s *State) noteFileChanges(svc *Service, by string, spec *api.Service) {
 		}
 	}
 	s.guardFileChanges(svc, by, svc.Spec, spec)
+	for _, c := range svc.FileChanges {
+		if cmd.FileCopy != "" && !slices.Contains(c.KnownIn, copySum(cmd)) {
+			c.KnownIn = lists.Newest(append(c.KnownIn, copySum(cmd)), maxKnownTo)
+		}
+	}
 }
 
 // guardFileChanges notes how a file has changed, so that no older copy takes that back unnoticed.
@@ -114,4 +134,12 @@ func (s *State) guardFileChanges(svc *Service, by string, former, spec *api.Serv
 	if !proto.Equal(former, spec) {
 		svc.FileVersion++
 	}
+}
+
+// storedFile returns a service's file, or nil.
+func (s *State) storedFile(name string) *api.Service {
+	if svc, err := s.Service(name); err == nil {
+		return svc.Spec
+	}
+	return nil
 }

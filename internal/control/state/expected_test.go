@@ -18,7 +18,7 @@ func TestAnOlderCopyOfAFileTakesNoColleaguesChangeBack(t *testing.T) {
 		if spec.Run.Env = map[string]string{"LOG": log}; db != "" {
 			spec.Run.Env["DB"] = db
 		}
-		return l.Do(&api.Command{By: by, KeepOthersChanges: guarded, Kind: &api.Command_ApplyService{ApplyService: spec}}).Err
+		return l.Do(&api.Command{By: by, FileCopy: "own", KeepOthersChanges: guarded, Kind: &api.Command_ApplyService{ApplyService: spec}}).Err
 	}
 	for i, step := range []struct {
 		by, db, log     string

@@ -45,6 +45,9 @@ func (s *State) freezeFleet(by string, order *api.FreezeFleetRequest) error {
 	freeze := &api.FleetFreeze{
 		Id: branch.IdOf(by, int64(s.Serial())), By: by, Reason: fleet.Line(order.Reason, maxFleetReasonBytes), Since: s.Now(), UntilUnixMs: until,
 	}
+	if until != 0 {
+		freeze.UntilFleetMs = s.Now().FleetMs + until - now
+	}
 	if earlier := s.FleetFreezes(); len(earlier) > 0 {
 		freeze.Since = earlier[0].Since
 	}
@@ -93,11 +96,12 @@ func (s *State) changeFreezable(change func(branch.Editor)) {
 	}
 }
 
-// EndOfFleetFreezes returns the command that ends the freezes whose time is up, or nil.
+// EndOfFleetFreezes returns the command that ends the freezes whose time is up, or nil. A leader's wall clock may be far ahead, so the
+// fleet's clock must agree.
 func (s *State) EndOfFleetFreezes(now *api.Stamp) *api.Command {
 	var over []string
 	for _, freeze := range s.FleetFreezes() {
-		if freeze.UntilUnixMs != 0 && freeze.UntilUnixMs <= now.WallUnixMs {
+		if freeze.UntilUnixMs != 0 && freeze.UntilUnixMs <= now.WallUnixMs && freeze.UntilFleetMs <= now.FleetMs {
 			over = append(over, freeze.Id)
 		}
 	}

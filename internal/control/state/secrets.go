@@ -84,7 +84,7 @@ func (s *State) addVersion(cmd *api.Command, secret *api.Secret) error {
 		isReplaced := old != secret && old.Service == secret.Service && old.Name == secret.Name
 		return isReplaced && (svc == nil || !svc.UsesSecret(old) && !svc.AwaitsSecret(old))
 	})
-	s.Record(cmd.By, "set secret %s of %s, to version %d", secret.Name, secret.Service, secret.Version)
+	s.Record(cmd.By, "set secret %s of %s, to version %d%s", secret.Name, secret.Service, secret.Version, fleet.Suffix(": ", cmd.Reason))
 	return nil
 }
 

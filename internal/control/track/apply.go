@@ -106,6 +106,7 @@ func (tr Editor) Apply(cmd *api.Command) (*api.Rollout, error) {
 
 // Tidy must follow every change to the record. It applies the retention policy, and then has the branch review its commits.
 func (tr Editor) Tidy() {
+	tr.remakeEdits()
 	tr.giveGatesTheirSecrets()
 	tr.tidyDeferral()
 	tr.keepAgedReleases()

@@ -21,7 +21,7 @@ const (
 )
 
 // pin carries out an operator's order. It makes one pin for each stage, and another for the hosts that must wait. A host that is
-// pinned already stays as it is, even if it has been unpinned and has yet to leave. Canaries are left out, since every commit must be tried.
+// pinned already stays as it is, even if it has been unpinned and has yet to leave, and gets this operator's claim. Canaries are left out, since every commit must be tried.
 func (tr Editor) pin(by string, req *api.PinRequest) error {
 	hosts, subject, err := tr.registry.SelectHosts(req.Hosts)
 	if err != nil {
@@ -57,7 +57,7 @@ func (tr Editor) pin(by string, req *api.PinRequest) error {
 	}
 
 	for _, pin := range tr.Pins {
-		pin.Leaving = fleet.EncodeIfAny(roaring.AndNot(fleet.Hosts(pin.Leaving), hosts))
+		addClaim(pin, by, fleet.Line(req.Reason, rejection.MaxSentenceBytes), hosts)
 	}
 	if tr.Pins = append(tr.Pins, added...); req.Confirmed {
 		tr.WaiveFloor(hosts)
@@ -128,15 +128,16 @@ func (tr Editor) unpin(by string, req *api.UnpinRequest) error {
 	if len(pins) == 0 {
 		return rejection.NotFoundf("%[1]s has no such pin: `fleetwave status %[1]s` lists its pins", tr.Name())
 	}
-	for _, pin := range pins {
-		if pin.By != by && req.Hosts == nil && req.Pin == "" && !req.All {
-			return rejection.Conflictf("%s has pinned %s (%s): name the hosts to unpin, or add --all",
-				pin.By, fleet.FirstNames(tr.registry.HostNames(fleet.Hosts(pin.Hosts))), pin.Reason)
-		}
+	ends, err := tr.claimsEndedBy(by, req, pins, hosts)
+	if err != nil {
+		return err
 	}
 
 	for _, pin := range pins {
-		leaving := roaring.And(hosts, fleet.Hosts(pin.Hosts))
+		leaving := endClaims(pin, ends, hosts)
+		if leaving.IsEmpty() {
+			continue
+		}
 		if req.Pin != "" {
 			subject = fleet.FirstNames(tr.registry.HostNames(leaving))
 		}

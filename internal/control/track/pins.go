@@ -234,7 +234,7 @@ func (tr Editor) overridePins(rolledBack func(*api.Release) bool) (left []Holdin
 func (tr *Track) DescribePin(pin *api.Pin, hosts *roaring.Bitmap) *api.PinStatus {
 	const maxNamed = 10
 	return &api.PinStatus{
-		Id: pin.Id, By: pin.By, Reason: pin.Reason, Since: fleet.ShallowCopy(pin.Since), Build: pin.Release.GetBuild(), Commit: pin.Release.GetCommit(),
+		Id: pin.Id, By: pin.By, Reason: pin.Reason + tr.describeOtherClaims(pin), Since: fleet.ShallowCopy(pin.Since), Build: pin.Release.GetBuild(), Commit: pin.Release.GetCommit(),
 		Hosts: uint32(fleet.Count(hosts)), Names: tr.registry.HostNames(fleet.FirstHosts(hosts, maxNamed)),
 		Leaving: uint32(hosts.AndCardinality(fleet.Hosts(pin.Leaving))),
 	}
@@ -252,6 +252,7 @@ func (tr Editor) AdoptPins(inGoal []*api.Pin) {
 	for _, pin := range inGoal {
 		known := lists.At(recorded, slices.IndexFunc(recorded, func(p *api.Pin) bool { return p.Id == pin.Id }))
 		pin.By, pin.Reason, pin.Since = cmp.Or(known.GetBy(), orders.ByUnknown), known.GetReason(), cmp.Or(known.GetSince(), tr.registry.Now())
+		pin.Claims = known.GetClaims()
 		pin.Leaving = fleet.EncodeIfAny(roaring.And(fleet.Hosts(known.GetLeaving()), fleet.Hosts(pin.Hosts)))
 		tr.Pins = append(tr.Pins, pin)
 	}

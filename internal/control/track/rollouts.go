@@ -189,7 +189,7 @@ func (tr Editor) accept(r *api.Rollout, changes []*api.SettingsChange) {
 	tr.AddRollout(r)
 	tr.Next, tr.LastSequence = nil, r.Release.Sequence
 	for _, change := range changes {
-		change.Rollout, change.Sequence = r.Id, r.Release.Sequence
+		change.Rollout, change.Sequence, change.Edits = r.Id, r.Release.Sequence, nil
 	}
 }
 
@@ -539,8 +539,10 @@ func (tr Editor) steer(cmd *api.Command, req *api.SteerRequest) (*api.Rollout, e
 		} else if r.StageIndex == 0 && r.Previous != nil && !fleet.IsRestart(r) && (len(r.Waves) > 0 || r.Release.Build == r.Previous.Build) {
 			tr.rejectChanges(tr.changesIn(r.Release.Sequence-1, r.Release), r, true)
 		}
-		if r.ChosenBecause != "" {
-			tr.stopTrain(r, cmd.By, reason)
+		if wasFrozen := tr.FrozenBecause != ""; r.ChosenBecause != "" {
+			if tr.stopTrain(r, cmd.By, reason); !wasFrozen {
+				tr.letEditsPassFreeze()
+			}
 		} else if !r.SettingsOnly && tr.Spec.Source != nil { // The train would take the commit that was shipped.
 			tr.keepPauseOf(r)
 		}

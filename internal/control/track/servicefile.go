@@ -20,7 +20,7 @@ func (tr Editor) PrepareForFile(cmd *api.Command, spec *api.Service) error {
 		return err
 	}
 	tr.pinLostSecrets(spec.Run, tr.registry.Secrets())
-	if err := tr.checkSecretsUsable(spec.Run); err != nil {
+	if err := cmp.Or(tr.checkSecretsUsable(spec.Run), tr.checkKeepsHold(cmd, spec.Run)); err != nil {
 		return err
 	}
 	if err := cmp.Or(tr.checkRoomInGoal(spec), tr.checkRoomForPins(spec, len(tr.Pins))); err != nil {

@@ -60,6 +60,9 @@ func (tr Editor) applySettings(cmd *api.Command, run *api.Run) {
 	if tr.IsRejected(run) && !cmd.Retry && (cmd.RollOut || latest.Held) {
 		return
 	}
+	if cmd.KeepHold && tr.heldFile() != nil && sameFile(latest.Run, run) {
+		return
+	}
 	// After a loss, hosts may have other settings than the file on record.
 	mayDiffer := tr.Loss != nil || !proto.Equal(tr.Spec.Run, run) || !sameFile(cmp.Or(latest.GetRun(), tr.Stable().GetRun(), run), run)
 	if tr.SettingsRevision == 0 || mayDiffer || latest.GetState() == api.SettingsChange_STATE_REJECTED {
@@ -71,6 +74,30 @@ func (tr Editor) applySettings(cmd *api.Command, run *api.Run) {
 		}
 		latest.Held = !cmd.RollOut
 	}
+}
+
+// heldFile returns the newest file if that waits for a build, or nil.
+func (tr *Track) heldFile() *api.SettingsChange {
+	if latest := tr.latestApplied(); latest != nil && isHeld(latest) && tr.Stable() != nil && tr.Loss == nil {
+		return latest
+	}
+	return nil
+}
+
+// checkKeepsHold refuses a file that is to roll out now, if it would take settings along that wait for a build.
+func (tr *Track) checkKeepsHold(cmd *api.Command, run *api.Run) error {
+	held := tr.heldFile()
+	if !cmd.KeepHold || !cmd.RollOut || held == nil || sameFile(held.Run, run) {
+		return nil
+	}
+	before := fleet.WithoutVersions(tr.settingsWith(withoutSecrets(tr.unheldChanges())))
+	replaced := fleet.ChangedSettings(fleet.WithoutVersions(held.Run), fleet.WithoutVersions(run))
+	along := slices.DeleteFunc(fleet.ChangedSettings(before, fleet.WithoutVersions(held.Run)), func(key string) bool { return slices.Contains(replaced, key) })
+	if len(along) == 0 {
+		return nil
+	}
+	return rejection.Conflictf("%s has held settings of %s for the next build (%s), and this file has them too: add --hold to keep all of it for that build, "+
+		"or --end-hold to send all of it out now. To change only a variable now, use `fleetwave set`", held.Author, tr.Name(), fleet.FirstNames(along))
 }
 
 // IsRejected reports whether a run section is the one that was applied last, and has been rejected. A job that applies its file again and

@@ -65,7 +65,7 @@ func (tr Editor) orderTryout(cmd *api.Command, req *api.TryRequest) (id string, 
 	}
 	tr.Tryouts = append(tr.Tryouts, &api.TryoutRecord{Order: order, OrderedFleetMs: tr.registry.Now().FleetMs, Tryout: &api.Tryout{
 		Id: id, Ref: req.Ref, By: cmd.By, Reason: fleet.Line(req.Reason, fleet.MaxTroubleBytes), OrderedUnixMs: tr.registry.Now().WallUnixMs,
-		State: api.Tryout_STATE_BUILDING, DurationMs: order.DurationMs,
+		State: api.Tryout_STATE_BUILDING, DurationMs: order.DurationMs, ByList: cmd.ByList,
 	}})
 	tr.registry.Record(cmd.By, "ordered tryout %s of %s, on %d of the hosts of %s for %v%s",
 		id, req.Ref, order.Count, tr.Name(), fleet.Millis(order.DurationMs), fleet.Suffix(": ", req.Reason))

@@ -225,6 +225,8 @@ func (tr *Track) whyTryoutMustEnd(t *api.TryoutRecord) string {
 	switch bar := tr.Barred(t.Tryout.Build); {
 	case bar != nil:
 		return "its build is barred: " + bar.Reason
+	case t.Tryout.ByList && !slices.Contains(tr.Spec.Try.GetBy(), t.Tryout.By):
+		return t.Tryout.By + " is no longer in try.by"
 	case t.Track != nil && pin.GetRelease().GetId() != rolloutOf(t).Previous.Id:
 		return "the release that its hosts return to has been rolled back, or has got a new secret"
 	case t.Track != nil && !proto.Equal(pin.Release.Run, tr.Stable().GetRun()): // They may be urgent, as a kill switch is.

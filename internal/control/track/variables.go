@@ -19,13 +19,19 @@ import (
 
 // WithVariables returns a copy of a run section with an order's edit.
 func WithVariables(run *api.Run, order *api.SetVariablesRequest) *api.Run {
+	return withEdits(run, &api.VariableEdit{Set: order.Set, Unset: order.Unset})
+}
+
+func withEdits(run *api.Run, edits ...*api.VariableEdit) *api.Run {
 	run = proto.CloneOf(run)
 	if run.Env == nil {
 		run.Env = map[string]string{}
 	}
-	maps.Copy(run.Env, order.Set)
-	for _, name := range order.Unset {
-		delete(run.Env, name)
+	for _, edit := range edits {
+		maps.Copy(run.Env, edit.Set)
+		for _, name := range edit.Unset {
+			delete(run.Env, name)
+		}
 	}
 	return run
 }
@@ -99,6 +105,11 @@ func (tr Editor) SetVariables(by string, order *api.SetVariablesRequest, file *a
 	}
 	tr.SettingsRevision++
 	change := &api.SettingsChange{Run: next}
+	edit := &api.VariableEdit{Set: order.Set, Unset: order.Unset}
+	if beneath := lists.At(goesOut, 0); beneath != nil && !tr.carrying(beneath) { // The new change takes its place.
+		change.Edits, change.EditsOnFile = beneath.Edits, beneath.Edits == nil || beneath.EditsOnFile
+	}
+	change.Edits = []*api.VariableEdit{joinEdits(append(slices.Clone(change.Edits), edit))}
 	if tr.FrozenBecause != "" {
 		change.DespiteFreeze = tr.FreezeID()
 	}
@@ -115,6 +126,71 @@ func (tr Editor) SetVariables(by string, order *api.SetVariablesRequest, file *a
 	}
 	tr.Spec = file
 	return revision, nil
+}
+
+// joinEdits returns one edit that does what several do in turn.
+func joinEdits(edits []*api.VariableEdit) *api.VariableEdit {
+	joined := &api.VariableEdit{Set: withEdits(&api.Run{}, edits...).Env}
+	for _, edit := range edits {
+		joined.Unset = append(joined.Unset, edit.Unset...)
+	}
+	isSet := func(name string) bool { _, set := joined.Set[name]; return set }
+	joined.Unset = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(joined.Unset))), isSet)
+	return joined
+}
+
+// remakeEdits follows every change to the record. If the settings beneath a waiting order to set variables have been rejected, that order
+// is carried out again without them, as if it had come a moment later. So it neither fails with them, nor takes them to hosts.
+func (tr Editor) remakeEdits() {
+	var beneath *api.SettingsChange
+	for i, c := range tr.Changes {
+		if c.Run == nil {
+			continue
+		}
+		failedBeneath := beneath.GetState() == api.SettingsChange_STATE_REJECTED && !c.EditsOnFile
+		if c.Edits != nil && tr.Stable() != nil && tr.Loss == nil && (c.State == api.SettingsChange_STATE_REJECTED || failedBeneath) {
+			tr.remake(i, cmp.Or(tr.Rollout(c.Rollout), tr.Rollout(beneath.GetRollout())))
+			return
+		}
+		beneath = c
+	}
+}
+
+// remake is that for the change at a position, and the rollout that has failed, which may be nil.
+func (tr Editor) remake(position int, failed *api.Rollout) {
+	old, edits := tr.Changes[position], tr.Changes[position].Edits
+	earlier := newestWaiting(slices.DeleteFunc(withoutSecrets(slices.Clone(tr.Changes[:position])), isHeld))
+	base := tr.settingsWith(earlier)
+	next := withEdits(base, edits...)
+	if old.State == api.SettingsChange_STATE_WAITING && sameFile(next, old.Run) {
+		return
+	}
+	old.State, old.Rollout, old.Edits = api.SettingsChange_STATE_REJECTED, failed.GetId(), nil
+	if kept, _ := keptChanges(base, cmp.Or(failed.GetRelease().GetRun(), base), next); kept > 0 {
+		return // The order itself asks for a value that has failed.
+	}
+	remade := proto.CloneOf(old)
+	remade.Run, remade.Edits, remade.EditsOnFile, remade.State, remade.Rollout = next, edits, false, api.SettingsChange_STATE_WAITING, ""
+	if old.EditsOnFile { // That file stays rejected.
+		remade.Contains = nil
+	}
+	if old != tr.latestApplied() {
+		tr.Changes[position] = remade
+		return
+	}
+	tr.SettingsRevision++ // The stored file has both, and is shown as rejected.
+	old.Revision, old.Contains, old.DespiteFreeze = tr.SettingsRevision, nil, ""
+	tr.Changes = slices.Insert(tr.Changes, position, remade)
+}
+
+// letEditsPassFreeze follows the abort of a train. Its freeze is to keep commits back, and the abort may have been meant to make way for an
+// order to set variables that was waiting.
+func (tr Editor) letEditsPassFreeze() {
+	for _, c := range tr.Changes {
+		if c.Edits != nil && !c.EditsOnFile {
+			c.DespiteFreeze = tr.FreezeID()
+		}
+	}
 }
 
 // needsRollout reports whether a file differs from what hosts have, or from what the running rollout is giving them.

@@ -115,6 +115,7 @@ func (d *dayRun) command(o told.Order) *api.Command {
 	switch r := o.Request.(type) {
 	case *api.ApplyServiceRequest:
 		cmd.RollOut, cmd.KeepOthersChanges, cmd.Kind = r.RollOut, r.KeepOthersChanges, &api.Command_ApplyService{ApplyService: r.Service}
+		cmd.FileCopy = "own" // Each operator has one copy.
 	case *api.SetSecretRequest:
 		return d.secretCommand(o.By, r)
 	case *api.DeleteSecretRequest:

@@ -3,8 +3,12 @@ package cli
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -33,12 +37,15 @@ func (next application) rank() int {
 }
 
 func (a *app) applyCommand() *cobra.Command {
-	var retry, hold, allowStop, takeBack, abandonData bool
+	var retry, hold, endHold, allowStop, takeBack, abandonData bool
 	var ifVersion int32
 	c := a.order("apply FILE", "Create or change the services in a file", func(ctx context.Context, key string, args []string) error {
 		services, err := servicefile.ReadAll(args[0])
 		if err != nil {
 			return err
+		}
+		if hold && endHold {
+			return usageError("give either --hold or --end-hold")
 		}
 		if ifVersion >= 0 && len(services) > 1 {
 			return usageError("--if-version is about one service, and %s has several", args[0])
@@ -85,7 +92,7 @@ func (a *app) applyCommand() *cobra.Command {
 		for i, next := range applications {
 			request := &api.ApplyServiceRequest{
 				Key: next.key, Service: next.service, Retry: retry, RollOut: !hold, KeepOthersChanges: !takeBack, GroupDigest: digest,
-				AbandonData: abandonData,
+				AbandonData: abandonData, KeepHold: !endHold, Copy: nameOfCopy(args[0]),
 			}
 			if ifVersion >= 0 {
 				request.IfFileVersion = new(uint32(ifVersion))
@@ -107,12 +114,24 @@ func (a *app) applyCommand() *cobra.Command {
 		return nil
 	})
 	holdFlag(c, &hold)
-	c.Flags().BoolVar(&takeBack, "take-back", false, "apply a file that undoes another operator's recent change")
+	c.Flags().BoolVar(&endHold, "end-hold", false, "roll out now the settings in the file that have been held for the next build")
+	c.Flags().BoolVar(&takeBack, "take-back", false, "apply a file that undoes a recent change which was not made in this copy of it")
 	c.Flags().Int32Var(&ifVersion, "if-version", -1, "apply only if the service is still at the `version` that plan showed")
-	c.Flags().BoolVar(&retry, "retry", false, "send the file's settings out again if they were rejected, or else lift every bar that was set under other settings")
+	c.Flags().BoolVar(&retry, "retry", false, "send the file's settings out again if they were rejected, or else lift the bars of verdicts under other settings")
 	c.Flags().BoolVar(&abandonData, "abandon-data", false, "apply a file under which the home is data no longer, or that drops the folder of a release which was rolled back; no file is deleted")
 	c.Flags().BoolVar(&allowStop, "allow-stop", false, "apply a hosts section that stops the service on most of its hosts")
 	return c
+}
+
+// nameOfCopy tells one copy of a file from any other, without giving its path away. It is empty for a pipe, which may be any copy.
+func nameOfCopy(path string) string {
+	machine, _ := os.Hostname()
+	path, err := filepath.Abs(path)
+	if info, statErr := os.Stat(path); err != nil || statErr != nil || !info.Mode().IsRegular() || strings.HasPrefix(path, "/dev/std") {
+		return ""
+	}
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %d %q", machine, os.Getuid(), path))
+	return hex.EncodeToString(digest[:8])
 }
 
 // groupDigest identifies the services of a file that has several.
@@ -180,12 +199,12 @@ func (a *app) printApplied(ctx context.Context, path string, done application, a
 		a.printBuilds(builds)
 		a.printHowToRetry(a.fetchService(ctx, service.Name))
 	case len(builds) > 0:
-		a.printf("Under the settings that these replace, Fleetwave or an operator barred %s:", count(len(builds), "build"))
+		a.printf("Under the settings that these replace, Fleetwave barred %s:", count(len(builds), "build"))
 		a.printBuilds(builds)
 		a.printf("If the settings were at fault, run `fleetwave apply %s --retry` to lift all of these bars, "+
 			"or `fleetwave unbar` to lift one.", path)
 	case retry && applied.SettingsWithdrawnWith == "":
-		a.printf("No build is barred under other settings than these, so no bar was lifted.")
+		a.printf("No build is barred under other settings than these, so no bar was lifted. An operator's bar needs `fleetwave unbar`.")
 	}
 }
 

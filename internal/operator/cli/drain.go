@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,17 +61,43 @@ func (a *app) drainHostsCommand() *cobra.Command {
 }
 
 func (a *app) undrainCommand() *cobra.Command {
-	return a.countOrder("undrain [SELECTOR]...", "End a drain, so that the hosts start their programs again",
-		&api.ChangeNodeRequest{Action: api.ChangeNodeRequest_ACTION_UNDRAIN},
-		func(hosts string, _ *api.Node) string { return "Ended the drain of " + hosts + "." })
+	var c *cobra.Command
+	request := &api.ChangeNodeRequest{Action: api.ChangeNodeRequest_ACTION_UNDRAIN}
+	c = a.countOrder("undrain [SELECTOR]...", "End a drain, so that the hosts start their programs again", request,
+		func(hosts string, _ *api.Node) string {
+			return "Ended the drain of " + hosts + "." + a.describeDrainsLeft(c.Context(), request)
+		})
+	c.Flags().BoolVar(&request.All, "all", false, "end the drains of other operators too")
+	return c
+}
+
+// describeDrainsLeft continues the answer to an order that has ended drains, if other operators' go on.
+func (a *app) describeDrainsLeft(ctx context.Context, order *api.ChangeNodeRequest) string {
+	var names []string
+	var example *api.HostDrain
+	bestEffort(ctx, func(ctx context.Context) error {
+		list, err := a.allHosts(ctx, &api.ListHostsRequest{Selector: selectorOf(order), OnlyNodes: true}, 0)
+		for _, h := range list.GetHosts() {
+			if h.Node.Drain != nil && !h.Node.Retired {
+				names, example = append(names, h.Node.Name), cmp.Or(example, h.Node.Drain)
+			}
+		}
+		return err
+	})
+	if example == nil {
+		return ""
+	}
+	return fmt.Sprintf(" These stay drained for others, such as %s (%s): %s. To end those drains too, add --all.",
+		example.By, printable(example.Reason), fleet.FirstNames(names))
+}
+
+func selectorOf(order *api.ChangeNodeRequest) *api.Selector {
+	return cmp.Or(order.Hosts, &api.Selector{Labels: map[string]*api.Values{"name": {AnyOf: []string{order.Name}}}})
 }
 
 // awaitDrain outlasts a change of leader. It says what it is waiting for whenever that changes.
 func (a *app) awaitDrain(ctx context.Context, order *api.ChangeNodeRequest) error {
-	selector := order.Hosts
-	if selector == nil {
-		selector = &api.Selector{Labels: map[string]*api.Values{"name": {AnyOf: []string{order.Name}}}}
-	}
+	selector := selectorOf(order)
 	said, answeredAt := "", time.Now()
 	for wait.Sleep(ctx, checkDrainEvery) {
 		list, err := a.allHosts(ctx, &api.ListHostsRequest{Selector: selector}, 0)
@@ -144,5 +171,11 @@ func describeDrain(h *api.HostStatus) string {
 	if drain.UntilUnixMs != 0 {
 		text += " until " + when(&api.Stamp{WallUnixMs: drain.UntilUnixMs})
 	}
-	return text + ": " + drain.Reason
+	text += ": " + drain.Reason
+	for _, other := range drain.Others {
+		if other.UntilUnixMs == 0 || other.UntilUnixMs > time.Now().UnixMilli() {
+			text += "; and by " + other.By + ": " + other.Reason
+		}
+	}
+	return text
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"strconv"
 	"strings"
 	"time"
@@ -69,22 +70,36 @@ func parseUntil(text string, zone *time.Location) (unixMs, forMs int64, err erro
 }
 
 func (a *app) thawFleet(ctx context.Context, asked *api.ServiceOrder) error {
-	if asked.ReplaceHotfix || asked.ShipAgain || asked.Freeze != "" {
-		return usageError("--replace-hotfix, --ship-again and --freeze are about one service, and do not go with --fleet")
-	}
-	now, err := a.client.GetFleetFreezes(ctx, &api.GetFleetFreezesRequest{})
-	if err != nil {
-		return refusedError(err)
+	if asked.ReplaceHotfix || asked.ShipAgain {
+		return usageError("--replace-hotfix and --ship-again are about one service, and do not go with --fleet")
 	}
 	order := &api.ThawFleetRequest{Key: asked.Key, Reason: asked.Reason, All: asked.All}
-	for _, freeze := range now.Freezes {
-		order.Freezes = append(order.Freezes, freeze.Id)
+	if asked.Freeze != "" {
+		order.Freezes = strings.Split(asked.Freeze, ",")
+	} else if err := a.aimAtFleetFreezes(ctx, order); err != nil {
+		return err
 	}
 	done, err := a.client.ThawFleet(ctx, order)
 	if err != nil {
 		return orderError(err, order.Key)
 	}
 	return a.show(done, func() { a.printFleetFreezes(ctx) })
+}
+
+// aimAtFleetFreezes is aim for the order to thaw the fleet.
+func (a *app) aimAtFleetFreezes(ctx context.Context, order *api.ThawFleetRequest) error {
+	now, err := a.client.GetFleetFreezes(ctx, &api.GetFleetFreezesRequest{})
+	if err != nil {
+		return refusedError(err)
+	}
+	for _, freeze := range now.Freezes {
+		order.Freezes = append(order.Freezes, freeze.Id)
+	}
+	if repeated, err := a.keyIsUsed(ctx, order.Key, ""); err != nil || repeated || !a.keyGiven || len(order.Freezes) == 0 {
+		return err
+	}
+	return refusedError(fmt.Errorf("with --key an order must name its target, so that a repeat cannot hit a newer one. "+
+		"The fleet is now frozen %s. If that is the freeze to end, add --freeze %s", printable(fleet.DescribeFleetFreezes(now.Freezes)), strings.Join(order.Freezes, ",")))
 }
 
 // printFleetFreezes says how the fleet stands after an order. That is right even if the order was a repeat, or another has followed it.

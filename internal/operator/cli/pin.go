@@ -68,10 +68,11 @@ func (a *app) unpinCommand() *cobra.Command {
 			} else if repeated {
 				return a.showPins(ctx, done, order.Service, repeatedPinOrder)
 			}
-			return a.showPins(ctx, done, order.Service, "Unpinned. These hosts go to the stable release of %s as soon as no rollout is running.")
+			return a.showPins(ctx, done, order.Service, "Unpinned. These hosts go to the stable release of %s as soon as no rollout is running, "+
+				"unless a colleague has pinned them too.")
 		})
 	hostLabelsFlag(c, &labels)
-	c.Flags().BoolVar(&order.All, "all", false, "end the pins of other operators too, if no host is named")
+	c.Flags().BoolVar(&order.All, "all", false, "end the pins of other operators too")
 	reasonFlag(c, &order.Reason)
 	return a.onService(c)
 }

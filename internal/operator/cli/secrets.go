@@ -24,6 +24,7 @@ func (a *app) secretCommand() *cobra.Command {
 
 func (a *app) secretSetCommand() *cobra.Command {
 	var hold, retry bool
+	var reason string
 	c := a.order("set SERVICE NAME", "Store a secret's value from standard input, and roll it out",
 		func(ctx context.Context, key string, args []string) error {
 			if hold {
@@ -35,7 +36,7 @@ func (a *app) secretSetCommand() *cobra.Command {
 				return refusedError(err)
 			}
 			set, err := a.client.SetSecret(ctx,
-				&api.SetSecretRequest{Key: key, Service: args[0], Name: args[1], Value: value, RollOut: true, Retry: retry})
+				&api.SetSecretRequest{Key: key, Service: args[0], Name: args[1], Value: value, RollOut: true, Retry: retry, Reason: reason})
 			if err != nil {
 				return orderError(err, key)
 			}
@@ -49,6 +50,7 @@ func (a *app) secretSetCommand() *cobra.Command {
 		return nil
 	}
 	c.Flags().BoolVar(&retry, "retry", false, "send the value out again, if it is that of the newest version and has been rejected")
+	reasonFlag(c, &reason)
 	c.Flags().BoolVar(&hold, "hold", false, "")
 	_ = c.Flags().MarkHidden("hold") // It is there only to say what has taken its place.
 	return c

@@ -2,11 +2,15 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"strings"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
@@ -21,7 +25,7 @@ func (a *app) setCommand() *cobra.Command {
 				if secret == "" || strings.Contains(secret, "=") || len(args) > 1 || len(order.Unset) > 0 {
 					return usageError("--secret takes one name, and goes with no other change: its value is read from standard input")
 				}
-				return a.setSecretOf(ctx, order, secret)
+				return a.setSecretOf(ctx, order, secret, detach)
 			}
 			if order.Set, err = parseAssignments(args[1:]); err != nil {
 				return err
@@ -96,7 +100,7 @@ func (a *app) awaitEarlierRollout(ctx context.Context, id string, revision uint3
 }
 
 // setSecretOf is `secret set`, for a secret that the service's programs get.
-func (a *app) setSecretOf(ctx context.Context, order *api.SetVariablesRequest, name string) error {
+func (a *app) setSecretOf(ctx context.Context, order *api.SetVariablesRequest, name string, detach bool) error {
 	now, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: order.Service})
 	if err != nil {
 		return refusedError(err)
@@ -120,9 +124,43 @@ func (a *app) setSecretOf(ctx context.Context, order *api.SetVariablesRequest, n
 	if err != nil {
 		return refusedError(err)
 	}
-	set, err := a.client.SetSecret(ctx, &api.SetSecretRequest{Key: order.Key, Service: order.Service, Name: secret, Value: value, RollOut: true, Retry: order.Retry})
+	set, err := a.client.SetSecret(ctx, &api.SetSecretRequest{
+		Key: order.Key, Service: order.Service, Name: secret, Value: value, RollOut: true, Retry: order.Retry, Reason: order.Reason,
+	})
 	if err != nil {
 		return orderError(err, order.Key)
 	}
-	return a.show(set, func() { a.printSecretSet(order.Service, secret, set) })
+	if err := a.show(set, func() { a.printSecretSet(order.Service, secret, set) }); err != nil || detach {
+		return err
+	}
+	return afterOrder(a.awaitVersion(ctx, order.Service, secret, set.Version), "the secret has been set, but its rollout could not be followed")
+}
+
+// awaitVersion waits until every stage that uses a secret has a version of it, or a later one. Only then may the old value be revoked.
+func (a *app) awaitVersion(ctx context.Context, service, secret string, version uint32) error {
+	lacks := func(ref *api.SecretRef) bool { return ref.Name == secret && ref.Version < version }
+	isBehind := func(stage *api.StageStatus) bool { return slices.Contains(stage.OlderSecrets, secret) }
+	for waited, rollout := false, ""; ; waited = true {
+		now, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: service})
+		switch pending := now.GetPendingSettings(); {
+		case ctx.Err() != nil || connect.CodeOf(err) == connect.CodeUnavailable:
+		case err != nil:
+			return err
+		case slices.Contains(pending.GetRejectedSecrets(), secret):
+			return &exitError{ExitRolledBack, fmt.Errorf("secret %s was rejected, and hosts have the value from before: see `fleetwave history %s`", secret, service)}
+		case !slices.ContainsFunc(fleet.SecretRefs(now.Goal.GetStable().GetRun()), lacks) && !slices.ContainsFunc(now.Stages, isBehind):
+			if waited {
+				a.notef("Version %d of secret %s has succeeded on the hosts of %s.", version, secret, service)
+			}
+			return nil
+		case slices.Contains(pending.GetWithheldSecrets(), secret) && !pending.RollOut && now.ActiveRollout == "":
+			return &exitError{ExitUnknown, fmt.Errorf("hosts do not have the new value yet: %s has %s", service, describePending(pending))}
+		case now.ActiveRollout != "" && now.ActiveRollout != rollout:
+			rollout = now.ActiveRollout
+			a.notef("Waiting for rollout %s.", rollout)
+		}
+		if !wait.Sleep(ctx, settingsPoll) {
+			return &exitError{ExitUnknown, fmt.Errorf("stopped waiting before every stage had the new value: see `fleetwave status %s`", service)}
+		}
+	}
 }

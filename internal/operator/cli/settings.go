@@ -154,5 +154,10 @@ func diffServices(from, to *api.Service) (changes []settingChange) {
 	for _, key := range fleet.DifferingKeys(before, after) {
 		changes = append(changes, settingChange{key, before[key], after[key]})
 	}
+	const key = "source.repository" // Its descriptions hide the login.
+	was, is := from.GetSource().GetRepository(), to.GetSource().GetRepository()
+	if before[key] == after[key] && was != is && fleet.HasLogin(was) && fleet.HasLogin(is) {
+		changes = append(changes, settingChange{key, before[key], "the same, with another login"})
+	}
 	return changes
 }

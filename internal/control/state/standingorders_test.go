@@ -1,0 +1,216 @@
+package state_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/fleetwave/fleetwave/api"
+	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/fleet"
+)
+
+// These tests are about orders that must stand until another one names them.
+
+func by(operator string, cmd *api.Command) *api.Command {
+	cmd.By = operator
+	return cmd
+}
+
+func TestTwoOperatorsPinsOfOneHostBothStand(t *testing.T) {
+	for name, first := range map[string]*api.UnpinRequest{"bare": {All: false}, "by name": {Hosts: hostsCalled("h1", "h2")}} {
+		t.Run(name, func(t *testing.T) {
+			l := withStable(t, 6)
+			l.Must(pinOrder("h1", "h2"))
+			l.Must(by("bob", pinOrder("h1")))
+			id := opened(l, "v2")
+			l.Must(succeed(id, 6))
+			if first.Hosts == nil {
+				rejected(l, unpinOrder("ann", first), "bob has pinned h1")
+				first = &api.UnpinRequest{Pin: l.Svc().Pins[0].Id}
+			}
+			l.Must(unpinOrder("ann", first))
+			wantBuildOn(l, "h1", "v1")
+			wantBuildOn(l, "h2", "v2")
+			rejected(l, unpinOrder("ann", first), "add --all")
+			l.Must(unpinOrder("bob", &api.UnpinRequest{}))
+			wantBuildOn(l, "h1", "v2")
+		})
+	}
+}
+
+func TestTwoOperatorsDrainsOfOneHostBothStand(t *testing.T) {
+	l := withStable(t, 8)
+	order := func(operator string, action api.ChangeNodeRequest_Action, lasts time.Duration, hosts ...string) *api.Command {
+		request := &api.ChangeNodeRequest{Action: action, Hosts: hostsCalled(hosts...), Reason: operator + "'s repair", ForMs: lasts.Milliseconds()}
+		return &api.Command{By: operator, Kind: &api.Command_ChangeNode{ChangeNode: request}}
+	}
+	wantDrained := func(want string) {
+		t.Helper()
+		if got := strings.Join(l.HostNames(l.OrderedToDrain()), " "); got != want {
+			t.Fatalf("%q are drained, and not %q", got, want)
+		}
+	}
+	const drain, undrain = api.ChangeNodeRequest_ACTION_DRAIN, api.ChangeNodeRequest_ACTION_UNDRAIN
+	l.Must(order("ann", drain, 0, "h1"))
+	l.Must(order("bob", drain, 0, "h1", "h2"))
+	l.Must(order("bob", undrain, 0, "h1", "h2"))
+	wantDrained("h1")
+	rejected(l, order("bob", undrain, 0, "h1", "h2"), "ann's repair")
+
+	l.Must(order("bob", drain, time.Hour, "h1"))
+	l.Must(order("ann", undrain, 0, "h1"))
+	if wantDrained("h1"); l.Node("h1").Drain.UntilFleetMs == 0 {
+		t.Error("the drain that is left has lost its end")
+	}
+	all := order("cy", undrain, 0, "h1")
+	all.GetChangeNode().All = true
+	l.Must(all)
+
+	l.Must(order("ann", drain, 0, "h3"))
+	l.Must(order("bob", undrain, 0, "h3")) // The next shift may end a drain that nobody shares.
+	wantDrained("")
+}
+
+// fromCopy applies a copy of the file as the command does.
+func fromCopy(l *Log, name string, change func(*api.Run)) *api.Command {
+	spec := proto.CloneOf(l.Svc().Spec)
+	change(spec.Run)
+	return &api.Command{By: "admin", FileCopy: name, KeepOthersChanges: true, KeepHold: true, RollOut: true, Kind: &api.Command_ApplyService{ApplyService: spec}}
+}
+
+func TestAnOlderCopyUnderTheSameKeyTakesNoChangeBack(t *testing.T) {
+	l := withStable(t, 3)
+	pool := func(name, size string) *api.Command { return fromCopy(l, name, withEnv("POOL", size)) }
+	l.Must(pool("bob's", "small"))
+	l.Must(pool("ann's", "large"))
+	rejected(l, pool("bob's", "small"), "takes back run.env.POOL")
+	rejected(l, pool("", "small"), "takes back run.env.POOL")
+	l.Must(pool("ann's", "small")) // That copy has had the change, so this is an edit.
+
+	l.Must(by("admin", setByTeam("POOL", "huge")))
+	rejected(l, pool("ann's", "small"), "takes back run.env.POOL")
+	planned := pool("a job's", "small")
+	planned.IfFileVersion = new(l.Svc().FileVersion)
+	l.Must(planned)
+
+	settled(l)
+	l.Must(pool("ann's", "wrong"))
+	l.Must(fail(settingsOpened(l), api.Cause_CAUSE_VERDICT))
+	l.Must(pool("another job's", "small")) // Hosts have that anyway.
+}
+
+func TestAHiddenLoginIsNeverStored(t *testing.T) {
+	l := New(t, 1, nil)
+	const real = "https://bot:token@git.example/web.git"
+	editSource(l, func(src *api.Source) { src.Repository = real })
+	printed := fleet.SpecWithoutLogins(l.Svc().Spec)
+	if l.Must(fileOf(printed)); l.Svc().Spec.Source.Repository != real {
+		t.Errorf("the repository is now %s", l.Svc().Spec.Source.Repository)
+	}
+	printed.Source.Repository = "https://***@elsewhere.example/web.git"
+	rejected(l, fileOf(printed), "in place of a login")
+}
+
+func TestOnlyAnOrderThatNamesAHoldEndsIt(t *testing.T) {
+	l := withStable(t, 3)
+	applyRun(l, false, withEnv("A", "for the next build"))
+	if l.Must(fromCopy(l, "printed", func(*api.Run) {})); isDue(l) {
+		t.Fatal("the same file has ended the hold")
+	}
+	rejected(l, fromCopy(l, "printed", withEnv("B", "now")), "(env.A)")
+	ending := fromCopy(l, "printed", withEnv("B", "now"))
+	ending.KeepHold = false
+	l.Must(ending)
+	settled(l)
+	wantEnv(l, "A:for the next build B:now")
+}
+
+func TestARetryLiftsOnlyVerdictsUnderAnotherFile(t *testing.T) {
+	l := withPasswords(t)
+	l.Must(fail(opened(l, "crashes"), api.Cause_CAUSE_VERDICT))
+	shipped(l, "corrupts")
+	undoStable(l)
+	rotated(l, "main-2")
+	if builds := l.Svc().BarredUnderOther(l.Svc().Spec.Run); builds != nil {
+		t.Errorf("a new secret makes other settings for %v", builds)
+	}
+	other := proto.CloneOf(l.Svc().Spec.Run)
+	withEnv("A", "1")(other)
+	if builds := l.Svc().BarredUnderOther(other); len(builds) != 1 || builds[0] != BuildID("crashes") {
+		t.Errorf("another file would lift the bars on %v", builds)
+	}
+}
+
+func TestAWaitingVariableOutlastsTheSettingsBeforeIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		end        func(id string) *api.Command
+		name, want string
+	}{
+		"an abort":                          {abortOrder, "C", "C:off"},
+		"a verdict":                         {func(id string) *api.Command { return fail(id, api.Cause_CAUSE_VERDICT) }, "C", "C:off"},
+		"a verdict on a value that it sets": {func(id string) *api.Command { return fail(id, api.Cause_CAUSE_VERDICT) }, "A", "A:off"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := withStable(t, 3)
+			l.Must(setByTeam("A", "bad"))
+			l.Must(setByTeam("B", "bad"))
+			id := settingsOpened(l)
+			revision := l.Must(setByTeam(c.name, "off")).SettingsRevision
+			l.Must(c.end(id))
+			settled(l)
+			if wantEnv(l, c.want); l.Svc().Stable().SettingsRevision != revision {
+				t.Errorf("its author waits for revision %d, and hosts have %d", revision, l.Svc().Stable().SettingsRevision)
+			}
+			if pending := l.Svc().PendingSettings(); len(pending.GetRejected()) == 0 {
+				t.Errorf("the settings that failed are shown as %v", pending)
+			}
+		})
+	}
+}
+
+func TestAWaitingVariablePassesTheFreezeOfAnAbortedTrain(t *testing.T) {
+	l := withLiveCommit(t)
+	id := trainOf(l, "next")
+	l.Must(setByTeam("B", "off"))
+	l.Must(abortOrder(id))
+	settled(l)
+	if wantEnv(l, "B:off"); l.Svc().FrozenBecause == "" || l.Svc().Stable().Build != BuildID("live") {
+		t.Error("the commit is not kept back")
+	}
+}
+
+func TestAFastWallClockEndsNoFreezeOfTheFleet(t *testing.T) {
+	l := New(t, 1, nil)
+	l.Must(fleetFreeze("ann", time.Hour))
+	if l.WallOffset += 24 * time.Hour; l.EndOfFleetFreezes(l.Stamp()) != nil {
+		t.Error("it ends at once")
+	}
+	if l.Time += time.Hour + time.Second; l.EndOfFleetFreezes(l.Stamp()) == nil {
+		t.Error("it does not end")
+	}
+}
+
+func TestATryoutEndsWithItsAuthorsRight(t *testing.T) {
+	l := withStable(t, 6)
+	allow := func(names ...string) { changeFile(l, func(s *api.Service) { s.Try = &api.TryPolicy{By: names} }) }
+	allow("ann")
+	listed := tryOrder(&api.TryRequest{Ref: "pr", Count: 1})
+	listed.ByList = true
+	id, admins := l.Must(listed).Rollout, l.Must(tryOrder(&api.TryRequest{Ref: "other", Count: 1})).Rollout
+	allow("bob")
+	wantTryout(l, id, api.Tryout_STATE_STOPPED, "no longer in try.by")
+	wantTryout(l, admins, api.Tryout_STATE_BUILDING, "")
+}
+
+func TestTheReasonForANewSecretIsRecorded(t *testing.T) {
+	l := withPasswords(t)
+	order := setSecret("main", "main-2")
+	order.Reason = "it has leaked"
+	l.Must(order)
+	if audit := l.Data().Audit; !strings.Contains(audit[len(audit)-1].String(), order.Reason) {
+		t.Error(audit[len(audit)-1])
+	}
+}
