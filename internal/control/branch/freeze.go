@@ -1,6 +1,7 @@
 package branch
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strings"
@@ -89,7 +90,7 @@ func (br Editor) endFreeze() {
 
 // RolledBackCommits returns the commits that a thaw would send out again after a rollback, and when that was.
 func (br *Branch) RolledBackCommits() (commits []*api.Commit, rolledBack *api.Stamp) {
-	release := br.newestStopped()
+	release := lists.At(br.stoppedReleases(), 0)
 	if release == nil {
 		return nil, nil
 	}
@@ -102,18 +103,19 @@ func (br *Branch) wasStopped(r *api.Rollout) bool {
 	return bar.GetCause() == api.Cause_CAUSE_OPERATOR || bar.GetCause() == api.Cause_CAUSE_VERDICT && bar.Stage > 0
 }
 
-// newestStopped returns the release with the newest commit that a thaw would send out again, or nil.
-func (br *Branch) newestStopped() (release *api.Release) {
+// stoppedReleases returns the releases that have been rolled back, and whose commits a thaw would send out again, newest first.
+func (br *Branch) stoppedReleases() (releases []*api.Release) {
 	if br.FrozenBecause == "" || br.FloorSettlesMs != untilThawed {
 		return nil
 	}
-	seqOf := func(release *api.Release) uint64 { return br.CommitByID(release.GetCommit()).GetSeq() }
 	for _, r := range slices.Backward(br.Rollouts) {
-		if stopped := br.asMerged(r.Release); br.wasStopped(r) && seqOf(stopped) > seqOf(release) && len(br.unshippedIn(stopped)) > 0 {
-			release = stopped
+		if stopped := br.asMerged(r.Release); br.wasStopped(r) && len(br.unshippedIn(stopped)) > 0 {
+			releases = append(releases, stopped)
 		}
 	}
-	return release
+	seqOf := func(release *api.Release) uint64 { return br.CommitByID(release.Commit).GetSeq() }
+	slices.SortStableFunc(releases, func(a, b *api.Release) int { return cmp.Compare(seqOf(b), seqOf(a)) })
+	return releases
 }
 
 // asMerged returns the release of a hotfix as if it had been built from the last of its carriers, which have its fault. It returns any
@@ -143,10 +145,19 @@ func StaysOut(c *api.Commit) bool { return c.RevertedBy != "" || c.Dropped || c.
 
 // CheckMended refuses a thaw after a rollback, unless something has been merged since, or one of its commits stays out.
 func (br *Branch) CheckMended() error {
-	release := br.newestStopped()
-	if release == nil || br.Hotfix() != nil { // Whoever replaces a hotfix is asked the same already.
+	stopped := br.stoppedReleases()
+	if stopped == nil || br.Hotfix() != nil { // Whoever replaces a hotfix is asked the same already.
 		return nil
 	}
+	// A later rollback may have gone further back, because the fault was older. What came before that order is then no cure.
+	last := slices.MaxFunc(stopped, func(a, b *api.Release) int {
+		return cmp.Compare(br.bars[a.Build].Made.FleetMs, br.bars[b.Build].Made.FleetMs)
+	})
+	return cmp.Or(br.checkMendedSince(last), br.checkMendedSince(stopped[0]))
+}
+
+// checkMendedSince is that for the rollback of one release.
+func (br *Branch) checkMendedSince(release *api.Release) error {
 	commits, newest := br.unshippedIn(release), br.CommitByID(release.Commit)
 	// original returns the commit after the release's that one is, or is a rebase of. It is nil if that may repeat one of the release's.
 	original := func(c *api.Commit) *api.Commit {

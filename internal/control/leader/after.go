@@ -16,7 +16,7 @@ import (
 
 // mustFollowRollback reports whether a due rollback is a service's next move. Only the ending at a deadline goes first.
 func (s *service) mustFollowRollback(svc *state.Service) bool {
-	return svc.DueRollback != nil && svc.CheckMayFollow() == nil && (svc.Running() == nil || s.Now() < track.GiveUpAt(svc.Running()))
+	return svc.DueRollback != nil && (svc.Running() == nil || s.Now() < track.GiveUpAt(svc.Running()))
 }
 
 func followRollback() rollout.Decision {

@@ -34,7 +34,7 @@ func TestAnOlderCopyWithAChangeOfItsOwnTakesNothingBackInThatSection(t *testing.
 				for _, edit := range edits {
 					edit(spec)
 				}
-				return &api.Command{By: by, KeepOthersChanges: true, Kind: &api.Command_ApplyService{ApplyService: spec}}
+				return &api.Command{By: by, FileCopy: "own", KeepOthersChanges: true, Kind: &api.Command_ApplyService{ApplyService: spec}}
 			}
 			l.Must(apply("ann", edits[0]))
 			rejected(l, apply("bob", edits[1]), key+", changed by ann")
@@ -71,7 +71,7 @@ func TestAnOlderCopyTakesBackNothingThatItsDescriptionHides(t *testing.T) {
 			apply := func(by string, edit func(*api.Service)) *api.Command {
 				spec := proto.CloneOf(original)
 				edit(spec)
-				return &api.Command{By: by, KeepOthersChanges: true, Kind: &api.Command_ApplyService{ApplyService: spec}}
+				return &api.Command{By: by, FileCopy: "own", KeepOthersChanges: true, Kind: &api.Command_ApplyService{ApplyService: spec}}
 			}
 			for _, edit := range versions[:len(versions)-1] {
 				l.Must(apply("ann", edit))

@@ -75,17 +75,17 @@ func (s *State) previewIn(p *Preview, part []*Service) error {
 		return err
 	}
 	for i, before := range part { // The earliest go first, and each may take further commits from those after it.
-		after, stays := dryRun.services[before.Name()], ""
+		after := dryRun.services[before.Name()]
 		owes := after.DueRollback != nil
 		if owes {
 			follow := &api.Command{At: cmd.At, Service: before.Name(), Kind: &api.Command_FollowRollback{FollowRollback: &api.Done{}}}
-			if dryRun.changeInOrder(follow).Err != nil {
-				stays = "it goes back once the rollout of a secret has ended"
+			if err := dryRun.changeInOrder(follow).Err; err != nil {
+				return err
 			}
 		}
 		change := changeBetween(before, after)
 		if owes {
-			change.StaysBecause = cmp.Or(stays, after.Stranded())
+			change.StaysBecause = after.Stranded()
 		}
 		if after.RunsOnce() && after.WithdrawnIn(after.Stable()) != nil {
 			change.StaysBecause = "it has run.once, and what its runs have done stays done"

@@ -51,23 +51,25 @@ func TestNoEndOfABuildTakesASecretBack(t *testing.T) {
 	}
 }
 
-func TestNoOrderAboutCodeEndsARotationThatHostsHave(t *testing.T) {
+func TestNoOrderAboutCodeTakesAwayAVersionThatHostsHave(t *testing.T) {
 	for _, stage := range []int{0, 1} {
-		l := withPasswords(t)
-		inStages(l, 2)
-		v2 := shipped(l, "v2")
-		l.Publish("v3")
-		if l.Must(setSecret("main", "main-2")); stage == 1 {
-			l.Must(succeed(settingsOpened(l), 3))
+		for _, byBuild := range []bool{false, true} {
+			l := withPasswords(t)
+			inStages(l, 2)
+			back := &api.RollbackRequest{Rollout: shipped(l, "v2")}
+			l.Publish("v3")
+			if l.Must(setSecret("main", "main-2")); stage == 1 {
+				l.Must(succeed(settingsOpened(l), 3))
+			}
+			rejected(l, Start("v3"), "fleetwave abort "+settingsOpened(l))
+			if byBuild {
+				back = &api.RollbackRequest{To: BuildID("v1")}
+			}
+			l.Must(rollbackBy(back))
+			wantRunning(l, []string{"v1/main-2", "v1/main-2"}[:stage+1]...)
+			settled(l)
+			wantRunning(l, "v1/main-2", "v1/main-2")
 		}
-		running := settingsOpened(l)
-		for _, order := range []*api.Command{Start("v3"), rollbackBy(&api.RollbackRequest{Rollout: v2}), rollbackBy(&api.RollbackRequest{To: BuildID("v1")})} {
-			rejected(l, order, "fleetwave abort "+running)
-		}
-		l.Must(succeed(running, 3))
-		l.Must(rollbackBy(&api.RollbackRequest{Rollout: v2}))
-		settled(l)
-		wantRunning(l, "v1/main-2", "v1/main-2")
 	}
 }
 
@@ -351,9 +353,8 @@ func TestARefusedRollbackOfCodeNamesACommandThatWorksAtOnce(t *testing.T) {
 	l := withPasswords(t)
 	v2 := shipped(l, "v2")
 	l.Must(setSecret("main", "main-2"))
-	running := settingsOpened(l)
-	rejected(l, rollback(), "`fleetwave abort "+running+" && fleetwave rollback "+ServiceName+" --rollout "+v2+"`")
-	l.Must(abortOrder(running))
+	settingsOpened(l)
+	rejected(l, rollback(), "`fleetwave rollback "+ServiceName+" --rollout "+v2+"`")
 	l.Must(aimed(l, rollbackBy(&api.RollbackRequest{Rollout: v2})))
-	wantRunning(l, "v1/main-1")
+	wantRunning(l, "v1/main-2")
 }

@@ -214,3 +214,105 @@ func TestTheReasonForANewSecretIsRecorded(t *testing.T) {
 		t.Error(audit[len(audit)-1])
 	}
 }
+
+func TestARollbackOfCodeGoesAheadWhileASecretRollsOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		waves     []float64
+		reached   bool
+		rightAway string
+	}{
+		"in its last wave":                   {[]float64{100}, false, "v1/main-2"},
+		"in an early bake":                   {[]float64{30, 100}, true, "v1/main-2"},
+		"before any host is healthy with it": {[]float64{30, 100}, false, "v1/main-1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := withPasswords(t)
+			bad := shipped(l, "bad")
+			changeFile(l, func(s *api.Service) { s.Policy.WavesPercent = c.waves })
+			l.Must(setSecret("main", "main-2"))
+			if id := settingsOpened(l); c.reached {
+				l.Must(reach(id, 0))
+			}
+			l.Must(rollbackBy(&api.RollbackRequest{Rollout: bad}))
+			wantRunning(l, c.rightAway)
+			if due := isDue(l); due != (c.rightAway == "v1/main-1") || l.Svc().Barred(BuildID("bad")) == nil {
+				t.Errorf("the secret is due: %t; the bars are %v", due, l.Svc().Bars)
+			}
+			if !isDue(l) {
+				l.Must(aimed(l, rollbackBy(&api.RollbackRequest{Secret: "main"})))
+				wantRunning(l, "v1/main-1")
+			}
+		})
+	}
+}
+
+func TestAVersionThatWasStoredAsHeldOutlastsTheRollbackOfItsBuild(t *testing.T) {
+	l := withPasswords(t)
+	holdSecret(l, "held")
+	l.Must(rollbackBy(&api.RollbackRequest{Rollout: opened(l, "v2")}))
+	wantRunning(l, "v1/held")
+}
+
+func TestAVersionThatIsNotTextWaitsUntilNoVerdictCouldPutItInAVariable(t *testing.T) {
+	l := withPasswords(t)
+	inStages(l, 2)
+	applyRun(l, false, func(run *api.Run) { run.Secrets["PASSWORD"].AsFile = true })
+	shipped(l, "v2")
+	binary := setSecret("main", "main-2")
+	binary.GetSetSecret().Binary = true
+	if l.Must(binary); isDue(l) {
+		t.Fatal("it goes to the first stage, which a verdict in the second would take it from")
+	}
+	l.Must(succeed(entered(l, 1, l.Svc().Stable().Sequence), 3))
+	settled(l)
+	wantRunning(l, "v2/main-2", "v2/main-2")
+}
+
+func TestSecretsThatWentOutTogetherGoBackTogether(t *testing.T) {
+	for only, want := range map[bool]string{false: "b-1", true: "b-2"} {
+		l := withPasswords(t)
+		l.Must(setSecret("b", "b-2"))
+		rotated(l, "main-2")
+		l.Must(aimed(l, rollbackBy(&api.RollbackRequest{Secret: "main", OnlyThisSecret: only})))
+		if wantRunning(l, "v1/main-1"); l.Svc().Stable().Run.Overrides[0].Secrets["PASSWORD"].Id != want || isDue(l) {
+			t.Errorf("hosts have %v, and not %s", l.Svc().Stable().Run, want)
+		}
+	}
+}
+
+func TestATryoutsProgramCanBeStoppedFirst(t *testing.T) {
+	for _, byFile := range []bool{true, false} {
+		l := withStable(t, 6)
+		changeFile(l, func(s *api.Service) { s.Policy.StopFirstOnRollback = byFile })
+		id := tried(l)
+		sequence := l.Svc().Rollout(id).Release.Sequence
+		l.Must(tryOrder(&api.TryRequest{End: true}))
+		if !byFile {
+			l.Must(stopFirst(id))
+		}
+		if through := l.Svc().Goal.StopFirstThrough; through < sequence {
+			t.Errorf("the goal has releases up to %d stopped first, and the tryout's is %d", through, sequence)
+		}
+		if opened(l, "v2"); !byFile && l.Svc().Goal.StopFirstThrough >= sequence {
+			t.Error("the order holds for the next release too")
+		}
+	}
+}
+
+func TestAThawAnswersToTheLatestRollback(t *testing.T) {
+	l := withLiveCommit(t)
+	fault := trainOf(l, "fault")
+	l.Must(succeed(fault, 3))
+	l.Must(succeed(trainOf(l, "innocent"), 3))
+	undoStable(l)
+	l.Time += time.Minute
+	l.Merge("unrelated")
+	l.Time += time.Minute
+	l.Must(rollbackBy(&api.RollbackRequest{Rollout: fault}))
+	thaw := func() *api.Command { cmd := thawOf(false); cmd.OnlyIfMended = true; return cmd }
+	rejected(l, thaw(), "since commit fault")
+	l.Must(holdOrder("innocent"))
+	rejected(l, thaw(), "since commit fault")
+	l.Merge("fix")
+	l.Must(thaw())
+}

@@ -45,18 +45,10 @@ func (tr *Track) releasesOfStages() []*api.Release {
 	return releases
 }
 
-// CheckMayFollow says why no due rollback can be carried out now.
-func (tr *Track) CheckMayFollow() error {
-	if tr.DueRollback == nil {
-		return rejection.Conflictf("%s has no rollback to follow", tr.Name())
-	}
-	return tr.checkEndsNoRotation()
-}
-
 // followRollback carries out a due rollback.
 func (tr Editor) followRollback(cmd *api.Command) error {
-	if err := tr.CheckMayFollow(); err != nil {
-		return err
+	if tr.DueRollback == nil {
+		return rejection.Conflictf("%s has no rollback to follow", tr.Name())
 	}
 	due := tr.DueRollback
 	tr.DueRollback, tr.Next = nil, nil
@@ -65,6 +57,7 @@ func (tr Editor) followRollback(cmd *api.Command) error {
 	goesBack := f.before != nil
 	defer tr.editBranch().KeepOpen(tr.HotfixesOnHosts(), due.Reason)
 	if r := tr.Running(); r != nil && tr.PermittedRun() == nil && (goesBack || tr.isBuiltOnWithdrawn(r.Release) && r.Release.Build != r.Previous.GetBuild()) {
+		tr.keepVersionsInFlight()
 		tr.EndRolledBack(cmd.Decided, api.Cause_CAUSE_OVERTAKEN, due.Reason)
 		tr.registry.Record(due.By, "ended rollout %s of %s: %s", r.Id, tr.Name(), due.Reason)
 	}

@@ -28,7 +28,7 @@ func (tr Editor) rollback(cmd *api.Command, req *api.RollbackRequest) (*api.Roll
 	if err := tr.checkIsNoRestart(req.Rollout); err != nil {
 		return nil, err
 	}
-	if named := tr.Rollout(req.Rollout); req.StopFirst && req.To == "" && named != nil && isUndone(named) {
+	if named := tr.Rollout(req.Rollout); req.StopFirst && req.To == "" && named != nil && (isUndone(named) || named.TryoutOf != "" && named.Ending != nil) {
 		tr.orderStopFirst(cmd, named)
 		return named, nil
 	}
@@ -104,7 +104,7 @@ func (tr *Track) checkSomethingIsLeft(bad *api.Rollout, f fault) error {
 // checkReturns refuses an operator's rollback that would take a stage to other data, or to another user or port along with its build,
 // or to a release whose data has gone, or that would take a secret away from hosts, or give it to hosts which have been shut out of it.
 func (tr *Track) checkReturns(f fault) error {
-	if err := cmp.Or(tr.checkEndsNoRotation(), tr.checkRunningKeepsFiles()); err != nil {
+	if err := tr.checkRunningKeepsFiles(); err != nil {
 		return err
 	}
 	for i, stable := range tr.StableReleases() {
@@ -154,6 +154,9 @@ func (tr Editor) orderStopFirst(cmd *api.Command, bad *api.Rollout) {
 	tr.StopFirstThrough = tr.LastSequence
 	if tr.Running().GetRelease().GetSequence() == tr.LastSequence {
 		tr.StopFirstThrough--
+	}
+	if bad.TryoutOf != "" { // Its release has borrowed the sequence of the next one.
+		tr.StopFirstThrough = max(tr.StopFirstThrough, bad.Release.Sequence)
 	}
 	tr.registry.Record(cmd.By, "ordered hosts to stop rollout %s of %s before they go back%s", bad.Id, tr.Name(), fleet.Suffix(": ", cmd.GetRollback().Reason))
 }
@@ -272,10 +275,13 @@ func (tr Editor) withdrawFault(w withdrawal, f fault) {
 	if hotfixIsAtFault := newBuild && tr.HotfixIn(origin) != nil; !hotfixIsAtFault {
 		defer tr.editBranch().KeepOpen(tr.HotfixesOnHosts(), fmt.Sprintf("rollout %s was undone (%s)", w.bad.Id, w.reason))
 	}
+	if byOperator {
+		tr.keepVersionsInFlight()
+	}
 	releases := slices.DeleteFunc(tr.successes(), func(r *api.Release) bool { return !covers(r) })
 	anySuccess := slices.ContainsFunc(tr.KeptReleases(), covers)
 	running := tr.Running()
-	if r := running; r != nil && covers(r.Release) && (newBuild || r.Release.Build == origin.Build) {
+	if r := running; r != nil && !fleet.IsRotation(r) && covers(r.Release) && (newBuild || r.Release.Build == origin.Build) {
 		releases = slices.Insert(releases, 0, r.Release)
 		tr.EndRolledBack(w.decided, w.cause, w.reason)
 	} else if r != nil {

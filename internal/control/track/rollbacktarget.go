@@ -20,6 +20,8 @@ import (
 func checkOneAim(req *api.RollbackRequest) error {
 	if req.Secret != "" && req.To+req.Stage+req.Rollout != "" || req.To != "" && req.Stage != "" {
 		return rejection.Invalidf("a rollback can name a release to go to, or a secret, or a stage, but only one of those")
+	} else if req.OnlyThisSecret && req.Secret == "" {
+		return rejection.Invalidf("--only goes with --secret")
 	}
 	return nil
 }

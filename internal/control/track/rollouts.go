@@ -188,6 +188,7 @@ func (tr Editor) accept(r *api.Rollout, changes []*api.SettingsChange) {
 	r.Revisions = tr.revisionsIn(r.Release, changes)
 	tr.AddRollout(r)
 	tr.Next, tr.LastSequence = nil, r.Release.Sequence
+	tr.StopFirstThrough = min(tr.StopFirstThrough, tr.LastSequence-1) // An order about a tryout says nothing of this release.
 	for _, change := range changes {
 		change.Rollout, change.Sequence, change.Edits = r.Id, r.Release.Sequence, nil
 	}

@@ -76,11 +76,16 @@ func (tr *Track) firstToLack(version *api.SecretRef) (stage int, lacks bool) {
 	return 0, false
 }
 
-// awaitsNarrowerFile reports whether the newest file gives a secret to fewer hosts than a release does that some stage runs, or that a verdict
-// could return it to. That release can take no new version, so none goes out until every stage has the file.
+// awaitsNarrowerFile reports whether some stage runs a release, or could be returned to one by a verdict, that cannot take the newest version of
+// a secret: it gives the secret to more hosts than the newest file does, or has it in a variable although that version is not text. No
+// version goes out until every stage has the newest file.
 func (tr *Track) awaitsNarrowerFile(secret string) bool {
 	settled := tr.StableIn(tr.LastStage()).GetSequence()
-	return slices.ContainsFunc(tr.Good(), func(r *api.Release) bool { return r.Sequence >= settled && tr.shutsOut(r.Run, nil, secret) })
+	isBinary := fleet.NewestSecret(tr.registry.Secrets(), tr.Name(), secret).GetBinary()
+	needsText := func(ref *api.SecretRef) bool { return isBinary && ref.Name == secret && !ref.AsFile }
+	return slices.ContainsFunc(tr.Good(), func(r *api.Release) bool {
+		return r.Sequence >= settled && (tr.shutsOut(r.Run, nil, secret) || slices.ContainsFunc(fleet.SecretRefs(r.Run), needsText))
+	})
 }
 
 // LastTry returns the newest rollout that has brought a version of a secret to a stage, or nil.
@@ -173,7 +178,7 @@ func (tr Editor) abortRotation(r *api.Rollout, operator string) {
 	tr.rejectChanges(slices.DeleteFunc(slices.Clone(tr.Changes), func(c *api.SettingsChange) bool { return c.Rollout != r.Id }), r, true)
 }
 
-// checkEndsNoRotation refuses an order about code if it would end a rotation, and so take a version away from hosts that have it.
+// checkEndsNoRotation refuses a ship if it would end a rotation, and so take a version away from hosts that have it.
 func (tr *Track) checkEndsNoRotation() error {
 	r := tr.Running()
 	if !fleet.IsRotation(r) || len(r.Waves) == 0 {
@@ -182,6 +187,38 @@ func (tr *Track) checkEndsNoRotation() error {
 	version := fleet.NewVersions(r)[0]
 	return rejection.Conflictf("rollout %[1]s is giving hosts version %[2]d of secret %[3]s, and this would take that away again: "+
 		"wait for it with `fleetwave watch %[1]s` or, to take the secret back too, run `fleetwave abort %[1]s` and then this again", r.Id, version.Version, version.Name)
+}
+
+// keepVersionsInFlight comes before a rollback of code ends the running rollout. The stable release gets the newer versions of secrets that
+// hosts have from that, since the old ones may have been revoked. But if only an early wave has been told to take them, and has yet to be healthy
+// with them, they could keep every host from starting the earlier code. They then go out again by themselves, in waves.
+func (tr Editor) keepVersionsInFlight() {
+	r := tr.runningRelease()
+	stage := int(r.GetStageIndex())
+	if len(r.GetWaves()) == 0 || tr.StableIn(stage) == nil {
+		return
+	}
+	var newer []*api.SettingsChange
+	for _, change := range tr.Changes {
+		had := VersionIn(tr.StableIn(stage).Run, change.Secret.GetName())
+		if change.Secret != nil && had != nil && had.Version < change.Secret.Version && hasChange(r.Release, change) {
+			change.Held, newer = false, append(newer, change) // Version 0.4.0 may have held it for this build.
+		}
+	}
+	untried := len(r.Waves) == 1 && r.Waves[0].Reached == nil && !InLastWave(r)
+	if len(newer) == 0 || untried || tr.shutsOutAny(tr.StableIn(stage).Run, newer) {
+		return
+	}
+	tr.Stages[stage].Good[0] = tr.withVersionsOf(tr.StableIn(stage), newer...)
+	for _, change := range newer {
+		if change.State == api.SettingsChange_STATE_WAITING && hasChange(tr.Stable(), change) {
+			change.State = api.SettingsChange_STATE_SHIPPED
+		}
+	}
+}
+
+func (tr *Track) shutsOutAny(run *api.Run, versions []*api.SettingsChange) bool {
+	return slices.ContainsFunc(versions, func(c *api.SettingsChange) bool { return tr.shutsOut(run, nil, c.Secret.Name) })
 }
 
 // giveGatesTheirSecrets gives each waiting release the versions of the stage that it is to enter. For a secret that is new there, that is

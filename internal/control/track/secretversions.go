@@ -80,12 +80,8 @@ func (tr *Track) checkBringsCode(r *api.Rollout) error {
 			secret = ref.Name
 		}
 	}
-	first := ""
-	if tr.checkEndsNoRotation() != nil {
-		first = "fleetwave abort " + tr.Running().Id + " && " // Otherwise the rollback would take the secret away unasked.
-	}
 	return rejection.Conflictf("rollout %s changes only secrets, which go back only by name: run `fleetwave rollback %s --secret %s`. "+
-		"To undo the build or settings before it, run `%[5]sfleetwave rollback %[2]s --rollout %[4]s`", r.Id, tr.Name(), secret, code.Id, first)
+		"To undo the build or settings before it, run `fleetwave rollback %[2]s --rollout %[4]s`", r.Id, tr.Name(), secret, code.Id)
 }
 
 // withNewestSecrets returns the release that a stage goes back to, with the secrets of the one that it leaves, as far as its hosts may have them.
@@ -138,8 +134,8 @@ func (tr *Track) changeOf(secretID string) *api.SettingsChange {
 	return lists.At(tr.Changes, slices.IndexFunc(tr.Changes, func(change *api.SettingsChange) bool { return change.Secret.GetId() == secretID }))
 }
 
-// rollBackSecret takes the newest version of a secret that hosts have out of every release, and changes nothing else. It returns the rollout
-// that brought that version, or else the stable release's.
+// rollBackSecret takes the newest version of a secret that hosts have out of every release, with those that went out together with it, and
+// changes nothing else. It returns the rollout that brought that version, or else the stable release's.
 func (tr Editor) rollBackSecret(cmd *api.Command, req *api.RollbackRequest) (*api.Rollout, error) {
 	bad, previous, err := tr.versionsToSwap(req.Secret)
 	if err != nil {
@@ -151,6 +147,12 @@ func (tr Editor) rollBackSecret(cmd *api.Command, req *api.RollbackRequest) (*ap
 	}
 	broughtOnlyIt := func(r *api.Rollout) bool { return hasIt(r.Release) && !hasIt(r.Previous) && changesOnlySecrets(r) }
 	change := tr.changeOf(bad.Id)
+	var companions []versionSwap
+	if !req.OnlyThisSecret {
+		if companions, err = tr.wentOutWith(bad); err != nil {
+			return nil, err
+		}
+	}
 	if change == nil {
 		change = &api.SettingsChange{Secret: bad, Revision: tr.SettingsRevision, Author: cmd.By, Made: tr.registry.Now(), Rollout: tr.Stable().Rollout}
 		tr.Changes = slices.Insert(tr.Changes, 0, change)
@@ -170,7 +172,43 @@ func (tr Editor) rollBackSecret(cmd *api.Command, req *api.RollbackRequest) (*ap
 	}
 	tr.takeVersionAway(w, bad, previous)
 	tr.registry.Record(cmd.By, "rolled secret %s of %s back from version %d to %d%s", bad.Name, tr.Name(), bad.Version, previous.Version, fleet.Suffix(": ", req.Reason))
+	for _, other := range companions {
+		if change := tr.changeOf(other.bad.Id); change != nil {
+			change.State = api.SettingsChange_STATE_REJECTED
+		}
+		tr.takeVersionAway(w, other.bad, other.previous)
+		tr.registry.Record(cmd.By, "rolled secret %s of %s back from version %d to %d, since it went out together with %s",
+			other.bad.Name, tr.Name(), other.bad.Version, other.previous.Version, bad.Name)
+	}
 	return w.bad, nil
+}
+
+// A versionSwap is a version of a secret that is to go, and the one that takes its place.
+type versionSwap struct {
+	bad      *api.SecretRef
+	previous *api.Secret
+}
+
+// wentOutWith returns the versions that succeeded in one rotation with another, and that hosts still have. They may be a certificate and
+// its key, so that hosts could start no program with only one of them.
+func (tr *Track) wentOutWith(version *api.SecretRef) (swaps []versionSwap, err error) {
+	r := tr.Rollout(tr.changeOf(version.Id).GetRollout())
+	if !fleet.IsRotation(r) || !tr.stageHas(0, version) {
+		return nil, nil
+	}
+	for _, other := range fleet.NewVersions(r) {
+		isListed := slices.ContainsFunc(swaps, func(s versionSwap) bool { return s.bad.Id == other.Id })
+		if other.Id == version.Id || isListed || !tr.stageHas(0, other) {
+			continue
+		}
+		bad, previous, err := tr.versionsToSwap(other.Name)
+		if err != nil || bad.Id != other.Id {
+			return nil, rejection.Conflictf("secret %s went out together with %s, which has been set again since, or has no earlier version left. "+
+				"If the two do not belong together, add --only. Otherwise set both to the values that you want", version.Name, other.Name)
+		}
+		swaps = append(swaps, versionSwap{bad, previous})
+	}
+	return swaps, nil
 }
 
 // takeVersionAway gives every release that has a version of a secret an earlier one. No running rollout may have it.

@@ -10,6 +10,11 @@ func (tr *Track) stopFirstThrough() uint64 {
 				through = max(through, r.Release.Sequence)
 			}
 		}
+		for _, t := range tr.Tryouts { // Hosts leave a tryout's release however it has ended.
+			if r := rolloutOf(t); r.GetEnding() != nil {
+				through = max(through, r.Release.Sequence)
+			}
+		}
 	}
 	return through
 }

@@ -16,8 +16,10 @@ type secret struct {
 }
 
 type version struct {
-	id, value string
-	setAt     Moment
+	name, id, value string
+	setAt           Moment
+	// cameWith has the versions that its last rollout in the first stage brought, this one included.
+	cameWith []*version
 	// stopped says that an operator or a restore has interrupted a rollout of it. It may then wait for a thaw.
 	stopped bool
 	// takenBack says that `rollback --secret` has removed it, and objectedTo that the fleet has had another reason to reject it.
@@ -49,8 +51,17 @@ func (m *Model) followSecrets(e event) {
 			s.changedAt = m.now
 			if v := m.newestGivenOut(request.Secret); v != nil {
 				v.takenBack = true
+				for _, other := range v.cameWith {
+					succeeded := m.versionIn(m.stableBefore(0), v.name) == v && m.versionIn(m.stableBefore(0), other.name) == other
+					if succeeded && !request.OnlyThisSecret {
+						other.takenBack, m.secrets[other.name].changedAt = true, m.now
+					}
+				}
 			}
 		}
+	}
+	for _, r := range e.accepted {
+		m.noteCompanions(r)
 	}
 	for _, name := range m.secretNames() {
 		for _, r := range e.undone {
@@ -63,6 +74,18 @@ func (m *Model) followSecrets(e event) {
 				m.violate("secret-with-code", "rollout %s brings %s together with a build or a file", r.Id, v.id)
 			}
 		}
+	}
+}
+
+func (m *Model) noteCompanions(r *api.Rollout) {
+	var together []*version
+	for _, name := range m.secretNames() {
+		if v := m.broughtVersion(r, name); v != nil && r.StageIndex == 0 {
+			together = append(together, v)
+		}
+	}
+	for _, v := range together {
+		v.cameWith = together
 	}
 }
 
@@ -88,10 +111,14 @@ func (e event) restores() bool {
 	return keeps
 }
 
-// noteUndoneVersion requires that no order about code ends the rollout of a version that hosts have been given.
+// noteUndoneVersion requires that no order about code takes away a version that hosts have been given. A rollback cannot wait, so it ends the
+// rollout, and gives all hosts the version unless the first of several waves has yet to be healthy with it.
 func (m *Model) noteUndoneVersion(e event, r *api.Rollout, v *version) {
 	_, ships := e.Request.(*api.StartRolloutRequest)
-	if (ships || e.rollback() != nil) && r.Withdrawal == nil && len(r.Waves) > 0 {
+	stable := e.Stages[min(int(r.StageIndex), len(e.Stages)-1)].Stable
+	stays := m.versionIn(stable, v.name) == v || m.versionIn(stable, v.name) == nil
+	untried := len(r.Waves) == 1 && r.Waves[0].Reached == nil && len(r.Policy.GetWavesPercent()) > 1
+	if (ships || e.rollback() != nil && !stays && !untried) && r.Withdrawal == nil && len(r.Waves) > 0 {
 		m.violate("code-ends-secret", "{%v} has ended rollout %s, and hosts lose %s", e.Request, r.Id, v.id)
 	}
 	v.objectedTo = v.objectedTo || e.rollback() == nil && r.Withdrawal == nil && e.blamesSettingsOf(r)
@@ -131,7 +158,7 @@ func (m *Model) noteVersion(e event, request *api.SetSecretRequest) {
 	if id == "" || slices.ContainsFunc(s.versions, func(v *version) bool { return v.id == id }) {
 		m.violate("secret-lost", "%s has been set, and no new version is listed", request.Name)
 	}
-	s.versions, s.changedAt, s.unsure = append(s.versions, &version{id: id, value: string(request.Value), setAt: m.now}), m.now, false
+	s.versions, s.changedAt, s.unsure = append(s.versions, &version{name: request.Name, id: id, value: string(request.Value), setAt: m.now}), m.now, false
 }
 
 func isListed(view View, v *version) bool {

@@ -159,7 +159,7 @@ func describePending(p *api.PendingSettings) string {
 		outlook += fmt.Sprintf("; a secret (%s) must be set again for that, to another value or with --retry", strings.Join(p.RejectedSecrets, ", "))
 	}
 	if len(p.WithheldSecrets) > 0 {
-		outlook += fmt.Sprintf("; a secret (%s) goes out only after the newest file, which gives it to fewer hosts", strings.Join(p.WithheldSecrets, ", "))
+		outlook += fmt.Sprintf("; a secret (%s) goes out only after the newest file, which gives it to fewer hosts or as a file", strings.Join(p.WithheldSecrets, ", "))
 	}
 	return fmt.Sprintf("pending settings (revision %d: %s), which %s", p.Revision, strings.Join(p.Changes, ", "), outlook)
 }
