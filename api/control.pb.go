@@ -322,8 +322,8 @@ type ApplyServiceRequest struct {
 	AbandonData bool `protobuf:"varint,8100,opt,name=abandon_data,json=abandonData,proto3" json:"abandon_data,omitempty"`
 	// The policy's bake_ms is meant to be zero. Otherwise zero stands for the default. In JSON, a bakeMs of 0 says the same.
 	NoBake bool `protobuf:"varint,8400,opt,name=no_bake,json=noBake,proto3" json:"no_bake,omitempty"`
-	// With roll_out: send out the settings that have been held for the next build, too.
-	EndHold bool `protobuf:"varint,11100,opt,name=end_hold,json=endHold,proto3" json:"end_hold,omitempty"`
+	// With roll_out: settings that have been held for the next build stay so. A file that has them, and changes other settings too, is refused.
+	KeepHold bool `protobuf:"varint,11100,opt,name=keep_hold,json=keepHold,proto3" json:"keep_hold,omitempty"`
 	// Names the copy of the file, as by a digest of its machine and its path. With keep_others_changes, only a copy that is known to have had a
 	// change may take it back.
 	Copy          string `protobuf:"bytes,11101,opt,name=copy,proto3" json:"copy,omitempty"`
@@ -424,9 +424,9 @@ func (x *ApplyServiceRequest) GetNoBake() bool {
 	return false
 }
 
-func (x *ApplyServiceRequest) GetEndHold() bool {
+func (x *ApplyServiceRequest) GetKeepHold() bool {
 	if x != nil {
-		return x.EndHold
+		return x.KeepHold
 	}
 	return false
 }
@@ -725,9 +725,7 @@ type SetSecretResponse struct {
 	// Absent unless the service's settings use the secret, and the service has a release.
 	PendingSettings *PendingSettings `protobuf:"bytes,2,opt,name=pending_settings,json=pendingSettings,proto3" json:"pending_settings,omitempty"`
 	// The newest version had this value already, so nothing has changed.
-	Unchanged bool `protobuf:"varint,8300,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
-	// The id of that version.
-	Id            string `protobuf:"bytes,11100,opt,name=id,proto3" json:"id,omitempty"`
+	Unchanged     bool `protobuf:"varint,8300,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -781,13 +779,6 @@ func (x *SetSecretResponse) GetUnchanged() bool {
 		return x.Unchanged
 	}
 	return false
-}
-
-func (x *SetSecretResponse) GetId() string {
-	if x != nil {
-		return x.Id
-	}
-	return ""
 }
 
 // One version of a secret.
@@ -10679,7 +10670,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\ffleetwave.v1\x1a\n" +
 	"once.proto\x1a\vafter.proto\x1a\x11commitstate.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\fevents.proto\x1a\vfleet.proto\x1a\ftryout.proto\x1a\rfreezes.proto\x1a\freport.proto\x1a\x0fvariables.proto\x1a\rrestart.proto\"\x06\n" +
-	"\x04Done\"\x8f\x03\n" +
+	"\x04Done\"\x91\x03\n" +
 	"\x13ApplyServiceRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
 	"\aservice\x18\x02 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12\x14\n" +
@@ -10689,8 +10680,8 @@ const file_control_proto_rawDesc = "" +
 	"\x0fif_file_version\x18\xa9\x05 \x01(\rH\x00R\rifFileVersion\x88\x01\x01\x12\"\n" +
 	"\fgroup_digest\x18\x8cG \x01(\fR\vgroupDigest\x12\"\n" +
 	"\fabandon_data\x18\xa4? \x01(\bR\vabandonData\x12\x18\n" +
-	"\ano_bake\x18\xd0A \x01(\bR\x06noBake\x12\x1a\n" +
-	"\bend_hold\x18\xdcV \x01(\bR\aendHold\x12\x13\n" +
+	"\ano_bake\x18\xd0A \x01(\bR\x06noBake\x12\x1c\n" +
+	"\tkeep_hold\x18\xdcV \x01(\bR\bkeepHold\x12\x13\n" +
 	"\x04copy\x18\xddV \x01(\tR\x04copyB\x12\n" +
 	"\x10_if_file_version\"\x81\x02\n" +
 	"\x14ApplyServiceResponse\x12\x1d\n" +
@@ -10714,12 +10705,11 @@ const file_control_proto_rawDesc = "" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12\x19\n" +
 	"\broll_out\x18\x05 \x01(\bR\arollOut\x12\x15\n" +
 	"\x05retry\x18\xec@ \x01(\bR\x05retry\x12\x17\n" +
-	"\x06reason\x18\xdcV \x01(\tR\x06reason\"\xa7\x01\n" +
+	"\x06reason\x18\xdcV \x01(\tR\x06reason\"\x96\x01\n" +
 	"\x11SetSecretResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12H\n" +
 	"\x10pending_settings\x18\x02 \x01(\v2\x1d.fleetwave.v1.PendingSettingsR\x0fpendingSettings\x12\x1d\n" +
-	"\tunchanged\x18\xec@ \x01(\bR\tunchanged\x12\x0f\n" +
-	"\x02id\x18\xdcV \x01(\tR\x02id\"\xd0\x02\n" +
+	"\tunchanged\x18\xec@ \x01(\bR\tunchanged\"\xd0\x02\n" +
 	"\x06Secret\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +

@@ -112,8 +112,12 @@ type Command struct {
 	IfFileVersion     *uint32 `protobuf:"varint,681,opt,name=if_file_version,json=ifFileVersion,proto3,oneof" json:"if_file_version,omitempty"`
 	GroupDigest       []byte  `protobuf:"bytes,9100,opt,name=group_digest,json=groupDigest,proto3" json:"group_digest,omitempty"`
 	AbandonData       bool    `protobuf:"varint,8100,opt,name=abandon_data,json=abandonData,proto3" json:"abandon_data,omitempty"`
-	EndHold           bool    `protobuf:"varint,11100,opt,name=end_hold,json=endHold,proto3" json:"end_hold,omitempty"`
-	FileCopy          string  `protobuf:"bytes,11101,opt,name=file_copy,json=fileCopy,proto3" json:"file_copy,omitempty"`
+	KeepHold          bool    `protobuf:"varint,11100,opt,name=keep_hold,json=keepHold,proto3" json:"keep_hold,omitempty"`
+	// With set_secret: for the audit log.
+	Reason string `protobuf:"bytes,11102,opt,name=reason,proto3" json:"reason,omitempty"`
+	// With try: the caller has that right only from the file's try.by.
+	ByList   bool   `protobuf:"varint,11103,opt,name=by_list,json=byList,proto3" json:"by_list,omitempty"`
+	FileCopy string `protobuf:"bytes,11101,opt,name=file_copy,json=fileCopy,proto3" json:"file_copy,omitempty"`
 	// What the leader adds to the order's receipt.
 	Receipt *OrderReceipt `protobuf:"bytes,9101,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// With keep: the goal in that request, with its signature checked.
@@ -401,9 +405,23 @@ func (x *Command) GetAbandonData() bool {
 	return false
 }
 
-func (x *Command) GetEndHold() bool {
+func (x *Command) GetKeepHold() bool {
 	if x != nil {
-		return x.EndHold
+		return x.KeepHold
+	}
+	return false
+}
+
+func (x *Command) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Command) GetByList() bool {
+	if x != nil {
+		return x.ByList
 	}
 	return false
 }
@@ -3446,7 +3464,9 @@ type SettingsChange struct {
 	// Deprecated: Marked as deprecated in log.proto.
 	WasHeld bool `protobuf:"varint,5800,opt,name=was_held,json=wasHeld,proto3" json:"was_held,omitempty"`
 	// If orders to set variables have made it: those, oldest first. Should the settings beneath them fail, run is made anew from these.
-	Edits         []*VariableEdit `protobuf:"bytes,11100,rep,name=edits,proto3" json:"edits,omitempty"`
+	Edits []*VariableEdit `protobuf:"bytes,11100,rep,name=edits,proto3" json:"edits,omitempty"`
+	// With edits: they were made on top of a waiting file, whose place this change has taken.
+	EditsOnFile   bool `protobuf:"varint,11101,opt,name=edits_on_file,json=editsOnFile,proto3" json:"edits_on_file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3578,6 +3598,13 @@ func (x *SettingsChange) GetEdits() []*VariableEdit {
 		return x.Edits
 	}
 	return nil
+}
+
+func (x *SettingsChange) GetEditsOnFile() bool {
+	if x != nil {
+		return x.EditsOnFile
+	}
+	return false
 }
 
 // The whole replicated state, as a backup stores it.
@@ -6748,9 +6775,8 @@ func (x *PinClaim) GetHosts() []byte {
 // An order to set variables, which a waiting change to the settings has on top of the one before it.
 type VariableEdit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revision      uint32                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	Set           map[string]string      `protobuf:"bytes,2,rep,name=set,proto3" json:"set,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Unset         []string               `protobuf:"bytes,3,rep,name=unset,proto3" json:"unset,omitempty"`
+	Set           map[string]string      `protobuf:"bytes,1,rep,name=set,proto3" json:"set,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Unset         []string               `protobuf:"bytes,2,rep,name=unset,proto3" json:"unset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6783,13 +6809,6 @@ func (x *VariableEdit) ProtoReflect() protoreflect.Message {
 // Deprecated: Use VariableEdit.ProtoReflect.Descriptor instead.
 func (*VariableEdit) Descriptor() ([]byte, []int) {
 	return file_log_proto_rawDescGZIP(), []int{49}
-}
-
-func (x *VariableEdit) GetRevision() uint32 {
-	if x != nil {
-		return x.Revision
-	}
-	return 0
 }
 
 func (x *VariableEdit) GetSet() map[string]string {
@@ -7052,7 +7071,7 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\ffleetwave.v1\x1a\n" +
-	"once.proto\x1a\vafter.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\rcontrol.proto\x1a\vfleet.proto\x1a\rfreezes.proto\x1a\freport.proto\x1a\x0fvariables.proto\x1a\ftryout.proto\x1a\rrestart.proto\"\xec3\n" +
+	"once.proto\x1a\vafter.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\rcontrol.proto\x1a\vfleet.proto\x1a\rfreezes.proto\x1a\freport.proto\x1a\x0fvariables.proto\x1a\ftryout.proto\x1a\rrestart.proto\"\xa14\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12 \n" +
@@ -7074,8 +7093,10 @@ const file_log_proto_rawDesc = "" +
 	"\x13keep_others_changes\x18\xa8\x05 \x01(\bR\x11keepOthersChanges\x12,\n" +
 	"\x0fif_file_version\x18\xa9\x05 \x01(\rH\x01R\rifFileVersion\x88\x01\x01\x12\"\n" +
 	"\fgroup_digest\x18\x8cG \x01(\fR\vgroupDigest\x12\"\n" +
-	"\fabandon_data\x18\xa4? \x01(\bR\vabandonData\x12\x1a\n" +
-	"\bend_hold\x18\xdcV \x01(\bR\aendHold\x12\x1c\n" +
+	"\fabandon_data\x18\xa4? \x01(\bR\vabandonData\x12\x1c\n" +
+	"\tkeep_hold\x18\xdcV \x01(\bR\bkeepHold\x12\x17\n" +
+	"\x06reason\x18\xdeV \x01(\tR\x06reason\x12\x18\n" +
+	"\aby_list\x18\xdfV \x01(\bR\x06byList\x12\x1c\n" +
 	"\tfile_copy\x18\xddV \x01(\tR\bfileCopy\x125\n" +
 	"\areceipt\x18\x8dG \x01(\v2\x1a.fleetwave.v1.OrderReceiptR\areceipt\x120\n" +
 	"\tlast_goal\x18\xc5\x04 \x01(\v2\x12.fleetwave.v1.GoalR\blastGoal\x12\x1d\n" +
@@ -7356,7 +7377,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05freed\x18\x06 \x01(\v2\x13.fleetwave.v1.StampR\x05freed\x12%\n" +
 	"\ffailed_build\x18\a \x01(\tB\x02\x18\x01R\vfailedBuild\x12\x1a\n" +
 	"\bborrowed\x18\b \x01(\bR\bborrowed\x12\x14\n" +
-	"\x05stage\x18\t \x01(\rR\x05stage\"\xb8\x04\n" +
+	"\x05stage\x18\t \x01(\rR\x05stage\"\xdd\x04\n" +
 	"\x0eSettingsChange\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\tR\x06author\x12'\n" +
@@ -7372,7 +7393,8 @@ const file_log_proto_rawDesc = "" +
 	"\bcontains\x18\xce\x04 \x03(\rR\bcontains\x12&\n" +
 	"\x0edespite_freeze\x18\xa0Q \x01(\tR\rdespiteFreeze\x12\x1e\n" +
 	"\bwas_held\x18\xa8- \x01(\bB\x02\x18\x01R\awasHeld\x121\n" +
-	"\x05edits\x18\xdcV \x03(\v2\x1a.fleetwave.v1.VariableEditR\x05edits\"A\n" +
+	"\x05edits\x18\xdcV \x03(\v2\x1a.fleetwave.v1.VariableEditR\x05edits\x12#\n" +
+	"\redits_on_file\x18\xddV \x01(\bR\veditsOnFile\"A\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_WAITING\x10\x00\x12\x11\n" +
 	"\rSTATE_SHIPPED\x10\x01\x12\x12\n" +
@@ -7694,11 +7716,10 @@ const file_log_proto_rawDesc = "" +
 	"\bPinClaim\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
-	"\x05hosts\x18\x03 \x01(\fR\x05hosts\"\xaf\x01\n" +
-	"\fVariableEdit\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\rR\brevision\x125\n" +
-	"\x03set\x18\x02 \x03(\v2#.fleetwave.v1.VariableEdit.SetEntryR\x03set\x12\x14\n" +
-	"\x05unset\x18\x03 \x03(\tR\x05unset\x1a6\n" +
+	"\x05hosts\x18\x03 \x01(\fR\x05hosts\"\x93\x01\n" +
+	"\fVariableEdit\x125\n" +
+	"\x03set\x18\x01 \x03(\v2#.fleetwave.v1.VariableEdit.SetEntryR\x03set\x12\x14\n" +
+	"\x05unset\x18\x02 \x03(\tR\x05unset\x1a6\n" +
 	"\bSetEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"

@@ -18,7 +18,7 @@ The 11 s are from one run on a busy machine. No pull request was tried, only its
 
 **Merging a hotfix removed a held commit from the branch.** The manual said to branch from the commit that hosts run, and to bring the fix back "by a merge, a squash or cherry-picks".
 While a commit is held, hosts run a commit that has the branch's own as its parent and undoes the held one. So the merge undid it on the branch too. The held commit then passed its rounds, and was shown as live with none of its change there.
-The page now says to cherry-pick. In a fourth script, that ended the wait for the hotfix, and the held commit stayed held and on the branch. The bug is open as [LD1](../test/knownbugs/LD1/README.md).
+The page now says to cherry-pick. In a fourth script, that ended the wait for the hotfix, and the held commit stayed held and on the branch. The bug is open as [LD1](bugs/LD1-merging-a-hotfix-undid-a-held-commit.md).
 
 **A build that crashes in one shard was never barred.** Each rollout failed on one replica of that shard, a different one each time. It took one more host to see whether the build or the host was at fault, but from another shard.
 So both stalled, `where` said only `built`, and `show` advised repairing the host. No client was harmed. The manual had said that any second stall bars a build, and that the first pause is five minutes. The code does neither, and the page was corrected.

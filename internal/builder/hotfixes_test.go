@@ -135,7 +135,7 @@ func TestToMergeAHotfixKeepsTheCommitsThatHostsLack(t *testing.T) {
 		t.Errorf("its carriers are %v, %v", got, err)
 	}
 
-	c := checkout{dir: t.TempDir(), mirror: m, account: m.account()}
+	c := checkout{dir: t.TempDir(), mirror: m, account: self()}
 	if err := errors.Join(c.initialize(t.Context(), "sha1", false, ""), c.writeFiles(t.Context(), made)); err != nil {
 		t.Fatal(err)
 	}

@@ -82,7 +82,7 @@ func (tr *Track) checkKeepsHotfixes(step Step) error {
 }
 
 func (tr *Track) checkKeepsLiveCommits(step Step) error {
-	if step.LoseCommits || step.To.Build == tr.Stable().GetBuild() {
+	if step.LoseCommits || step.To.Build == tr.Stable().GetBuild() || tr.RunsOnce() { // What a run has done stays done.
 		return nil
 	} else if c := tr.LiveCommitLackedBy(step.To); c != nil {
 		return rejection.Conflictf("build %s lacks commit %s, which hosts run: to take that away, revert it or run `fleetwave rollback %s`",

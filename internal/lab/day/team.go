@@ -262,9 +262,9 @@ func (t *Team) request(step Step, sight Sight) told.Request {
 	case Drain:
 		host := Choose(sight.Hosts, step.Choice)
 		return about(host, &api.ChangeNodeRequest{Action: api.ChangeNodeRequest_ACTION_DRAIN, Name: host, Reason: reason})
-	case Undrain:
+	case Undrain, UndrainAll:
 		host := Choose(sight.Hosts, step.Choice)
-		return about(host, &api.ChangeNodeRequest{Action: api.ChangeNodeRequest_ACTION_UNDRAIN, Name: host})
+		return about(host, &api.ChangeNodeRequest{Action: api.ChangeNodeRequest_ACTION_UNDRAIN, Name: host, All: step.Act == UndrainAll})
 	case UnpinAll:
 		return &api.UnpinRequest{Service: service, All: true}
 	case Unbar:

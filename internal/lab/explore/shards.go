@@ -118,7 +118,7 @@ func (d *dayRun) endDrains() {
 	hosts := slices.DeleteFunc(slices.Clone(d.hosts), (*host).isCanary)
 	for i, h := range hosts {
 		if d.Log.Truth.OrderedToDrain().Contains(h.Number) {
-			d.play(day.Step{Act: day.Undrain, Choice: len(hosts) - 1 - i})
+			d.play(day.Step{Act: day.UndrainAll, Choice: len(hosts) - 1 - i})
 		}
 	}
 }

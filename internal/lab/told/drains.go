@@ -8,20 +8,26 @@ import (
 
 // drains is what the model knows of drained hosts, by their names.
 type drains struct {
-	// ordered says whether the last confirmed order about a host was to drain it. unsure are the hosts for which a restore may have lost that.
+	// ordered says whether some operator's order to drain a host stands. unsure are the hosts for which a restore may have lost that.
 	ordered, unsure map[string]bool
 	// stopped is View.Drained of the last view.
 	stopped map[string]bool
+	claims  claims
 }
 
 // followDrains requires that only an order drains a host.
 func (m *Model) followDrains(e event) {
 	if m.drains.ordered == nil {
-		m.drains.ordered, m.drains.unsure = map[string]bool{}, map[string]bool{}
+		m.drains.ordered, m.drains.unsure, m.drains.claims = map[string]bool{}, map[string]bool{}, claims{}
 	}
 	if request, ok := e.Request.(*api.ChangeNodeRequest); ok {
-		m.drains.ordered[request.Name] = request.Action == api.ChangeNodeRequest_ACTION_DRAIN
-		delete(m.drains.unsure, request.Name)
+		stands, known := true, true
+		if request.Action == api.ChangeNodeRequest_ACTION_DRAIN {
+			m.drains.claims.add(request.Name, e.By)
+		} else {
+			stands, known = m.drains.claims.end(request.Name, e.By, request.All)
+		}
+		m.drains.ordered[request.Name], m.drains.unsure[request.Name] = stands, !known
 	}
 	if m.awaitsKeep {
 		return
@@ -36,6 +42,7 @@ func (m *Model) followDrains(e event) {
 
 // restored forgets the orders that had yet to reach the goal. `keep` must find all others.
 func (d drains) restored() {
+	d.claims.restored()
 	for name, ordered := range d.ordered {
 		d.unsure[name] = d.unsure[name] || ordered != d.stopped[name]
 	}

@@ -11,18 +11,23 @@ import (
 
 // pins is what the model knows of pinned hosts, by their names.
 type pins struct {
-	// ordered says whether the last confirmed order about a host has pinned it. A restore makes the model forget that.
+	// ordered says whether some operator's order to pin a host stands. A restore makes the model forget that.
 	ordered map[string]bool
 	// held is View.Pinned of the last view.
-	held map[string]*api.Release
+	held   map[string]*api.Release
+	claims claims
 }
 
 // followPins requires that only an order pins a host or lets it go, and that only a rollback gives it another build.
 func (m *Model) followPins(e event) {
+	if m.pins.claims == nil {
+		m.pins.claims = claims{}
+	}
 	switch request := e.Request.(type) {
 	case *api.PinRequest:
 		for _, name := range request.Hosts.Labels["name"].GetAnyOf() {
 			m.pins.ordered[name] = true
+			m.pins.claims.add(name, e.By)
 		}
 	case *api.UnpinRequest:
 		names := request.Hosts.GetLabels()["name"].GetAnyOf()
@@ -30,7 +35,10 @@ func (m *Model) followPins(e event) {
 			names = slices.Concat(slices.Collect(maps.Keys(m.pins.ordered)), slices.Collect(maps.Keys(m.pins.held)))
 		}
 		for _, name := range names {
-			m.pins.ordered[name] = false
+			stands, known := m.pins.claims.end(name, e.By, request.All)
+			if m.pins.ordered[name] = stands; !known {
+				delete(m.pins.ordered, name)
+			}
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(m.pins.held)) {

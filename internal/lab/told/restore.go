@@ -13,6 +13,7 @@ func (m *Model) Restored(to Moment, after View) {
 	m.awaitsKeep, m.restored, m.outline = true, true, outlineOf(after)
 	clear(m.fates)
 	clear(m.pins.ordered)
+	m.pins.claims.restored()
 	m.drains.restored()
 	clear(m.hotfixes.protected)
 	m.loseRestarts(after)

@@ -13,6 +13,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/operator/diagnosis"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
@@ -173,7 +174,7 @@ func describeDrain(h *api.HostStatus) string {
 	}
 	text += ": " + drain.Reason
 	for _, other := range drain.Others {
-		if other.UntilUnixMs == 0 || other.UntilUnixMs > time.Now().UnixMilli() {
+		if other.UntilUnixMs == 0 || other.UntilUnixMs > clock.Wall().UnixMilli() {
 			text += "; and by " + other.By + ": " + other.Reason
 		}
 	}
