@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -12,32 +13,28 @@ import (
 
 // decideAfterLoss is for a service that waits for an operator to say what its hosts are to keep. Their reports may be about releases that
 // the record lacks, so nothing is decided from those. A rollout waits even past its deadline, since it may have succeeded.
-// Builds are taken back from the stores.
+// The leader never ends that wait itself, since what it has not heard proves nothing. Builds are taken back from the stores.
 func (s *service) decideAfterLoss(svc *state.Service) rollout.Decision {
 	d := rollout.Decision{Wait: rollout.Waitf("an operator to say what its hosts are to run, with `fleetwave keep %s`", svc.Name())}
-	if s.lostNoGoal(svc) {
-		d.Command = &api.Command{Kind: &api.Command_Keep{Keep: &api.KeepRequest{Recorded: true, Thaw: true, Reason: "no relay has a newer goal"}}}
-	} else if update := s.Stores.NextUpdate(svc); s.rejections.holdsBack(s.Now(), svc, update).What == "" {
+	if update := s.Stores.NextUpdate(svc); s.rejections.holdsBack(s.Now(), svc, update).What == "" {
 		d.Command = update
 	}
 	return d
 }
 
-// lostNoGoal reports whether the controllers' own log has been vouched for, and every relay has shown a goal that is no newer than that.
-func (s *service) lostNoGoal(svc *state.Service) bool {
-	return !svc.Loss.FromBackup && s.Reports.AllShowGoal(svc.Name(), svc.Loss.KnownEpoch)
-}
-
-// mayYetShowNoLoss reports whether orders should wait for the relays to connect, rather than be refused.
-func (s *service) mayYetShowNoLoss(svc *state.Service) bool {
-	return svc.Loss != nil && !svc.Loss.FromBackup && (!s.Reports.KnowsAbsence() || s.lostNoGoal(svc))
-}
-
-// CheckLastGoal refuses a keep that depends on what hosts have, and brings an older goal than some relay has. A plain keep always
-// depends on that. A return to the record does if no store has the recorded build, which the stores may have deleted since the backup.
+// CheckLastGoal refuses a keep that lacks something which only the leader's reports show.
 func (t *term) CheckLastGoal(keep *api.Command) error {
 	svc, _ := t.State.Service(keep.Service)
-	if _, answered := t.State.Answered(keep); answered || svc == nil || svc.Loss == nil || keep.GetKeep().Build != "" {
+	if _, answered := t.State.Answered(keep); answered || svc == nil || svc.Loss == nil {
+		return nil
+	}
+	return cmp.Or(t.checkGoalIsNewest(svc, keep), t.checkChoiceIsStored(svc, keep), t.checkReadersAreKnown(svc, keep))
+}
+
+// checkGoalIsNewest refuses a keep that depends on what hosts have, and brings an older goal than some relay has. A plain keep always
+// depends on that. A return to the record does if no store has the recorded build, which the stores may have deleted since the backup.
+func (t *term) checkGoalIsNewest(svc *state.Service, keep *api.Command) error {
+	if keep.GetKeep().Build != "" {
 		return nil
 	}
 	why := ""
@@ -51,6 +48,36 @@ func (t *term) CheckLastGoal(keep *api.Command) error {
 	if relay := t.Reports.WithNewerGoal(svc.Name(), max(keep.LastGoal.GetEpoch(), svc.Loss.KnownEpoch)); relay != "" {
 		return rejection.Conflictf("%srelay %s has a newer goal of %s than this order brings: run `fleetwave keep` where that relay can be reached",
 			why, relay, svc.Name())
+	}
+	return nil
+}
+
+// checkChoiceIsStored refuses to send hosts to a build that they have left, unless a store has said since the loss that it has that build.
+// The record's word is as old as the backup.
+func (t *term) checkChoiceIsStored(svc *state.Service, keep *api.Command) error {
+	if keep.LastGoal.GetEpoch() <= svc.Loss.KnownEpoch {
+		return nil
+	}
+	for _, build := range svc.BuildsChosenBy(keep.GetKeep()) {
+		onHosts := slices.ContainsFunc(fleet.Releases(keep.LastGoal), func(r *api.Release) bool { return r.Build == build })
+		if !onHosts && !t.Stores.InSomeStore(build) {
+			return rejection.Conflictf("no store in reach has build %s of %s: start one that has it, or keep what runs, or another build",
+				fleet.Short(build), svc.Name())
+		}
+	}
+	return nil
+}
+
+// checkReadersAreKnown refuses to keep data while one of its readers runs on hosts and is not on record, so that its bounds are unknown.
+func (t *term) checkReadersAreKnown(svc *state.Service, keep *api.Command) error {
+	readers := slices.Concat(svc.Spec.Run.GetReaders(), keep.LastGoal.GetReaders())
+	if len(readers) == 0 {
+		return nil
+	}
+	for _, lost := range t.Stores.LostServices() {
+		if slices.Contains(readers, lost) {
+			return rejection.Conflictf("%s may read %s, and is newer than the record: first apply its file, and run `fleetwave keep %[1]s`", lost, svc.Name())
+		}
 	}
 	return nil
 }

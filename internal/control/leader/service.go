@@ -220,7 +220,6 @@ func (s *service) chooseProposals(out *Effects, svc *state.Service, own *api.Com
 	switch {
 	case overdue != nil:
 		return []*Proposal{{Command: overdue, decidedOn: svc.ChangedIndex}}, true
-	case s.mayYetShowNoLoss(svc):
 	case len(s.orders) > 0 && s.orders[0].Command.GetStartRollout() != nil && (!settled || s.durability.stuck()):
 		// Do not start a rollout until earlier entries are durable. Its rollback at the deadline would be shown without
 		// waiting for that, and would expose them.

@@ -156,8 +156,8 @@ func (reg Editor) endDrains(encoded []byte) error {
 	return nil
 }
 
-// AdoptDrains makes up for the orders that a restore has lost. It is given the hosts that a service's last goal shows to have been
-// drained since, and those that it shows to be back.
+// AdoptDrains makes up for the orders that a restore has lost. It is given the hosts that a service's last goal shows to be
+// drained, and those that it shows to be back.
 func (reg Editor) AdoptDrains(drained, back *roaring.Bitmap) {
 	if drained = roaring.AndNot(roaring.And(drained, reg.AllHosts()), reg.draining); !drained.IsEmpty() {
 		reg.setDrain(drained, &api.HostDrain{By: orders.ByUnknown, Reason: "ordered before the restore"})
@@ -167,4 +167,14 @@ func (reg Editor) AdoptDrains(drained, back *roaring.Bitmap) {
 		reg.setDrain(back, nil)
 		reg.Record(orders.ByTrain, "ended the drain of %s, as an order did that a restore has lost", fleet.FirstNames(reg.HostNames(back)))
 	}
+}
+
+// ProlongDrains follows a loss. A lost order may have prolonged any drain, so each now lasts until a person ends it.
+func (reg Editor) ProlongDrains() {
+	timed := reg.ExpiredDrains(math.MaxInt64)
+	if timed.IsEmpty() {
+		return
+	}
+	reg.changeHosts(timed, func(n *api.Node) { n.Drain = &api.HostDrain{By: n.Drain.By, Reason: n.Drain.Reason} })
+	reg.Record(orders.ByTrain, "took the time limit off the drain of %s, since a lost order may have prolonged it", fleet.FirstNames(reg.HostNames(timed)))
 }

@@ -29,7 +29,7 @@ func (reg *Registry) ForgottenHost(who *api.Node) *api.Node {
 	return &api.Node{
 		Name: who.Name, Role: who.Role, Region: who.Region, Rack: who.Rack, Address: who.Address, Number: who.Number,
 		Labels: who.Labels, LabelsVersion: who.LabelsVersion, PublicKey: who.PublicKey, KeySerial: serial,
-		ExcludedBecause: old.GetExcludedBecause(), ExclusionEnds: old.GetExclusionEnds(),
+		ExcludedBecause: old.GetExcludedBecause(), ExclusionEnds: old.GetExclusionEnds(), Drain: old.GetDrain(),
 		Retired: old.GetRetired() && !reg.predatesLossOf(old, who),
 	}
 }
@@ -67,6 +67,7 @@ func (reg Editor) recoverHost(who *api.Node) {
 		reg.revoke(n)
 		return
 	}
+	reg.AdoptDrains(roaring.And(roaring.BitmapOf(n.Number), reg.services.KeptDrained()), roaring.New())
 	if reg.mayBeForged(who) { // It counts, so that it is missed until it has enrolled again.
 		reg.revoke(n)
 		reg.RecordRoutine(n.Name, "is on record again after a restore, but must enrol again, since only the former keys have signed its certificate")

@@ -40,6 +40,8 @@ type Services interface {
 	WaiveFloor(hosts *roaring.Bitmap)
 	// StoppedMostlyBy names the services that would have over half of their hosts drained, or of a stage out of the count, if these were drained.
 	StoppedMostlyBy(hosts *roaring.Bitmap) []string
+	// KeptDrained returns the hosts that have had their turn to drain in some service that does not wait for `keep`.
+	KeptDrained() *roaring.Bitmap
 	// CheckNoLossOn refuses an order about hosts of a service that waits for `keep`.
 	CheckNoLossOn(hosts *roaring.Bitmap) error
 	// ReadersBounds returns the bounds that a data service takes over from the programs that it restarts.

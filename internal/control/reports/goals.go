@@ -20,25 +20,6 @@ func (r *Relays) WithNewerGoal(service string, epoch uint64) (relay string) {
 	return ""
 }
 
-// AllShowGoal reports whether every relay has shown a goal of a service, and none has a higher epoch than this one. A relay without one shows
-// nothing: it has restarted, and may have given its hosts a newer goal before that.
-func (r *Relays) AllShowGoal(service string, epoch uint64) (shown bool) {
-	for _, server := range r.known.MemberList().GetServers() {
-		if server.Role != api.Role_ROLE_RELAY {
-			continue
-		}
-		i, connected := r.position(server.Name)
-		if !connected {
-			return false
-		}
-		if has := r.relays[i].goalEpochs[service]; has == 0 || has > epoch {
-			return false
-		}
-		shown = true
-	}
-	return shown
-}
-
 // An unrecordedGoal is a relay's goal of a service that the log lacks, or has as deleted.
 type unrecordedGoal struct {
 	epoch   uint64

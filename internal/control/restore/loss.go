@@ -6,7 +6,6 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/branch"
-	"github.com/fleetwave/fleetwave/internal/control/orders"
 	"github.com/fleetwave/fleetwave/internal/control/rejection"
 	"github.com/fleetwave/fleetwave/internal/control/track"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -14,8 +13,9 @@ import (
 
 // After a restore or an overrule, a service's record may be older than what its hosts run, and may name a build that has been barred
 // since. So the service gives out no goal and no permit, and its hosts stay as they are, until an operator says what to keep.
-// The leader says so itself if no backup was restored, and the relays show that the record lacks no goal.
 // What hosts run is taken from the last goal, which they and the relays still have with the fleet's signature on it.
+//
+// Many orders change no goal, so no epoch proves that nothing was lost. Whatever the last goal shows as stopped stays so until a person ends it.
 
 const (
 	whyForgotten = "the controllers have lost what became of it"
@@ -44,8 +44,8 @@ func (k Keeper) NoteLoss(fromBackup bool) {
 	k.FrozenBecause, k.Next = cmp.Or(k.FrozenBecause, frozenByLoss), nil
 }
 
-// AwaitOperator keeps the leader from ending the service's wait by itself, as after a backup. It reports whether there is one.
-func (k Keeper) AwaitOperator() bool {
+// DoubtLastGoal has keep resume nothing, as after a backup. It reports whether the service waits for keep.
+func (k Keeper) DoubtLastGoal() bool {
 	if k.Loss != nil {
 		k.Loss.FromBackup = true
 	}
@@ -91,12 +91,14 @@ func (k Keeper) endLoss(cmd *api.Command, req *api.KeepRequest) error {
 		last, unknown = nil, true
 	}
 
-	dropsSharing, running, nothingLost := k.LostFileForbidsSharing(last), k.Running().GetId(), last == nil && !loss.FromBackup
+	dropsSharing, running, nothingLost := k.LostFileForbidsSharing(last), k.Running().GetId(), last == nil && !unknown && !loss.FromBackup
 	onlyFrozenByLoss := loss.Froze
 	latestRun := k.SingleRun
 	err := k.checkOnceAsInGoal(req, last)
 	switch {
-	case err != nil, k.RunsOnce() && !last.GetDeleted():
+	case err != nil:
+	case k.RunsOnce() && !last.GetDeleted():
+		k.endAsInGoal(cmd, last)
 	case req.Recorded && req.Build != "":
 		err = rejection.Invalidf("keep either what is on record, or one build")
 	case req.Build != "":
@@ -106,6 +108,8 @@ func (k Keeper) endLoss(cmd *api.Command, req *api.KeepRequest) error {
 	case req.Recorded:
 		err = k.keepRecord(cmd, last)
 	case last.GetDeleted():
+		k.barWithdrawn(last)
+		k.recoverBars(last)
 		k.service.Delete(cmd)
 		return nil
 	case last != nil:
@@ -137,6 +141,7 @@ func (k Keeper) endLoss(cmd *api.Command, req *api.KeepRequest) error {
 	interrupted := k.interruptedRollout(running, last)
 	if last != nil {
 		k.startFloorAfterLoss(last, barred != "")
+		k.DueRollback = nil // Hosts may have followed it, and gone on since. If they have not, Stranded asks a person.
 	}
 	k.Loss = nil
 	if len(k.OldBars) > oldBars {
@@ -145,8 +150,7 @@ func (k Keeper) endLoss(cmd *api.Command, req *api.KeepRequest) error {
 	if cmd.LastGoal == nil && k.Stable() == nil {
 		k.MayRunUnrecorded = true // Lost labels may have given it to hosts that nobody has asked.
 	}
-	by := cmp.Or(cmd.By, orders.ByTrain)
-	k.registry.Record(by, "had the hosts of %s keep build %s%s", k.Name(), cmp.Or(fleet.Short(k.Stable().GetBuild()), "none"), fleet.Suffix(": ", req.Reason))
+	k.registry.Record(cmd.By, "had the hosts of %s keep build %s%s", k.Name(), cmp.Or(fleet.Short(k.Stable().GetBuild()), "none"), fleet.Suffix(": ", req.Reason))
 	switch {
 	case !onlyFrozenByLoss:
 	case barred != "" && k.Spec.Source != nil:
@@ -154,14 +158,14 @@ func (k Keeper) endLoss(cmd *api.Command, req *api.KeepRequest) error {
 	case last != nil && k.lostHold(last) != "":
 		k.FrozenBecause = "hosts were given a build that leaves out commit " + fleet.Short(k.lostHold(last)) + ": hold it again first, or it will ship"
 	case !loss.Froze: // A paused rollout has just run out of time.
-	case lostFreeze(last) != "":
-		k.FrozenBecause = lostFreeze(last)
+	case k.lostFreeze(cmd.LastGoal) != "":
+		k.FrozenBecause = k.lostFreeze(cmd.LastGoal)
 	case interrupted != "" && !nothingLost:
 		k.FrozenBecause = "the restore has ended rollout " + interrupted + ", whose release may go out again"
 	case req.Thaw && nothingLost:
 		k.FrozenBecause = "" // Nothing is known to be lost, so it goes on as before.
 	case req.Thaw && k.Hotfix() == nil:
-		return k.editBranch().Thaw(by, nil)
+		return k.editBranch().Thaw(cmd.By, nil)
 	}
 	return nil
 }
@@ -210,15 +214,50 @@ func (k Keeper) keepRecord(cmd *api.Command, last *api.Goal) error {
 		releases = append(releases, r.Release)
 		next[r.StageIndex] = r.Release
 	}
-	err := cmp.Or(k.checkNotWithdrawn(last, releases...), k.checkNothingMoves(last, next...), k.checkSomebodyHas(last, next...))
+	err := cmp.Or(k.checkNotWithdrawn(last, releases...), k.checkNothingMoves(last, next...), k.checkSomebodyHas(last, next...),
+		k.checkMayReturnTo(last, next...))
 	if err == nil {
 		k.RenumberSinceLoss(last)
 		if last != nil {
 			k.adoptPins(last)
 		}
 		k.endAsInGoal(cmd, last)
+		k.keepSecretsOfHosts(last)
 	}
 	return err
+}
+
+// stableIn returns the stable release that a goal gives the hosts of a stage on record, or nil.
+func stableIn(goal *api.Goal, stage int) *api.Release {
+	if goal == nil {
+		return nil
+	}
+	stages := stagesIn(goal)
+	return stages[min(stage, len(stages)-1)].stable
+}
+
+// checkMayReturnTo puts some releases, one for each of the first stages, through the checks of a rollback from what hosts run.
+func (k Keeper) checkMayReturnTo(last *api.Goal, releases ...*api.Release) error {
+	for i, r := range releases {
+		if now := stableIn(last, i); now != nil && r != nil {
+			if err := k.CheckCanStartAfter(now, r, "keep what runs, and then ship the build that you want"); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// keepSecretsOfHosts follows an operator's choice of releases. Like a rollback, that takes no secret back.
+func (k Keeper) keepSecretsOfHosts(last *api.Goal) {
+	if last == nil {
+		return
+	}
+	var onHosts []*api.Release
+	for i := range k.Stages {
+		onHosts = append(onHosts, stableIn(last, i))
+	}
+	k.KeepSecretsOf(onHosts)
 }
 
 // skipLostSequences has the releases that were lost count as earlier than any to come. Without a goal, it allows for any number of them.
@@ -284,8 +323,11 @@ func (k Keeper) keepBuild(cmd *api.Command, prefix string, last *api.Goal) error
 	if build.Ready == nil {
 		return rejection.Conflictf("build %s is not in stores of two regions", fleet.Short(build.Id))
 	}
-	if !k.AppliedSinceLoss() { // A file that has been applied since is meant.
-		if err := k.checkNothingMoves(last, &api.Release{Run: k.ComingSettings()}); err != nil {
+	if err := k.CheckMayBeKept(build.Id); err != nil {
+		return err
+	}
+	if coming := (&api.Release{Run: k.ComingSettings(), Rollout: k.Stable().GetRollout()}); !k.AppliedSinceLoss() { // A file that has been applied since is meant.
+		if err := cmp.Or(k.checkNothingMoves(last, coming), k.checkMayReturnTo(last, coming)); err != nil {
 			return err
 		}
 	}
@@ -298,6 +340,7 @@ func (k Keeper) keepBuild(cmd *api.Command, prefix string, last *api.Goal) error
 	for i, stage := range k.Stages {
 		k.Stages[i] = &api.StageRecord{Hosts: stage.Hosts, Good: []*api.Release{release}}
 	}
+	k.keepSecretsOfHosts(last)
 	return nil
 }
 

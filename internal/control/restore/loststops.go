@@ -40,11 +40,12 @@ func (k Keeper) recordLostAborts(last *api.Goal) {
 }
 
 // lostFreeze says why the last goal shows that the service must stay frozen, or is empty.
-func lostFreeze(last *api.Goal) string {
+// The goal may be no newer than the record: a second freeze changes none, and may outlast the one on record.
+func (k Keeper) lostFreeze(last *api.Goal) string {
 	switch stops := last.GetStops(); {
-	case stops.GetFrozen():
+	case stops.GetFrozen(), last == nil && len(k.FleetFreezes()) > 0:
 		return "it was frozen when the controllers lost their record, for a reason that is no longer known"
-	case stops.GetPaused():
+	case stops.GetPaused() && k.Running() == nil:
 		return "a rollout that the controllers have lost was paused, and may set out again"
 	}
 	return ""

@@ -23,16 +23,18 @@ func (k Keeper) checkOnceAsInGoal(req *api.KeepRequest, last *api.Goal) error {
 	return nil
 }
 
-// noteLostRuns comes before a loss is forgotten. Any number of runs may be among the lost decisions. Only a last goal that is no older
-// than the record, and has no other run, rules that out. before is the latest run as the record had it.
+// noteLostRuns comes before a loss is forgotten. Any number of runs may be among the lost decisions, and so may a person's word that a
+// commit must not run, which changes no goal. Nobody can have given that word if the last goal shows the very run or rollout that is
+// still open. before is the latest run as the record had it.
+//
+// A service without run.once gets the same mark, which counts only if a later file has that.
 func (k Keeper) noteLostRuns(cmd *api.Command, before *api.SingleRun) {
 	last := cmd.LastGoal
-	byLeader := cmd.By == "" // It has seen that no relay has a newer goal.
 	showsNoOther := last != nil && !last.Dismissal && last.Epoch >= k.Loss.KnownEpoch && proto.Equal(last.SingleRun, before)
-	if !k.RunsOnce() || byLeader || showsNoOther {
+	if k.RunsOnce() && showsNoOther && (k.Running() != nil || k.AwaitsResolve()) {
 		return
 	}
-	if k.Running() != nil {
+	if k.RunsOnce() && k.Running() != nil {
 		k.interrupt(cmd)
 	}
 	k.LoseRuns(last.GetSingleRun())

@@ -25,9 +25,13 @@ func overruled(t *testing.T, ahead uint64, relays ...string) *rig {
 	return r
 }
 
-func TestAfterAnOverruleThatLostNoGoalTheFleetGoesOnByItself(t *testing.T) {
+func TestTheLeaderNeverKeepsByItself(t *testing.T) {
 	r := overruled(t, 0, "relay")
 	r.land("c2")
+	if r.runFor(time.Minute); r.Svc().Loss == nil {
+		t.Fatal("the word of a relay, which may have got its goal from this very log, has ended the wait")
+	}
+	r.order(&api.Command{By: "ann", LastGoal: r.goal, Kind: &api.Command_Keep{Keep: &api.KeepRequest{Thaw: true}}})
 	r.untilShipped("c2")
 }
 
@@ -101,7 +105,7 @@ func TestKeepWithoutTheLastGoalSendsNoHostToABuildThatTheStoresHaveDeleted(t *te
 		t.Errorf("once they lack it: %v", err)
 	}
 
-	keep.LastGoal = &api.Goal{Epoch: r.Svc().Loss.KnownEpoch + 1}
+	keep.LastGoal = &api.Goal{Epoch: r.Svc().Loss.KnownEpoch + 1, Fallback: r.Svc().Stable()}
 	if err := r.leader.CheckLastGoal(keep); err != nil {
 		t.Errorf("with the last goal, which shows whether hosts have it: %v", err)
 	}
@@ -158,5 +162,30 @@ func TestKeepGivesNoTurnWhileTheBoundIsFilledByAHostInMidSwitch(t *testing.T) {
 		if total, _ := most(); total != 2 {
 			t.Errorf("after %s, %d hosts were switching at once", name, total)
 		}
+	}
+}
+
+func TestKeepDoesNotTakeTheRecordsWordThatAStoreHasABuild(t *testing.T) {
+	r := overruled(t, 1, "relay")
+	for _, store := range r.Svc().Build(r.Svc().Stable().Build).Stores {
+		r.leader.Stores.StoreLost(store)
+	}
+	last := &api.Goal{Epoch: r.Svc().Loss.KnownEpoch + 1}
+	for _, choice := range []*api.KeepRequest{{Recorded: true}, {Build: r.Svc().Stable().Build}} {
+		keep := &api.Command{Service: r.Svc().Name(), LastGoal: last, Kind: &api.Command_Keep{Keep: choice}}
+		if err := r.leader.CheckLastGoal(keep); err == nil || !strings.Contains(err.Error(), "no store in reach") {
+			t.Errorf("%v: %v", choice, err)
+		}
+	}
+}
+
+func TestDataIsNotKeptWhileAReaderIsKnownOnlyToRelays(t *testing.T) {
+	r := overruled(t, 0, "relay")
+	if err := r.leader.Summary("relay", &api.Summary{Aggregates: []*api.Aggregate{{Service: "web", GoalEpoch: 9}}}); err != nil {
+		t.Fatal(err)
+	}
+	keep := &api.Command{Service: r.Svc().Name(), LastGoal: &api.Goal{Readers: []string{"web"}}, Kind: &api.Command_Keep{Keep: &api.KeepRequest{}}}
+	if err := r.leader.CheckLastGoal(keep); err == nil || !strings.Contains(err.Error(), "fleetwave keep web") {
+		t.Errorf("the answer is %v", err)
 	}
 }

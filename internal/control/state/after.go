@@ -103,9 +103,13 @@ func (s *State) tellLater(svc *Service, cmd *api.Command, wasLive *api.Release, 
 	by := cmp.Or(cmd.By, orders.ByTrain)
 	reason := fmt.Sprintf("it comes after %s, which was rolled back%s", svc.Name(),
 		fleet.Suffix(": ", fleet.Line(cmd.GetRollback().GetReason(), rejection.MaxSentenceBytes)))
+	due := &api.DueRollback{By: by, Reason: reason}
+	if cmd.GetKeep() != nil { // It only finds a rollback, which the later services have followed already, or were not meant to.
+		due = nil
+	}
 	anyFollows := false
 	for _, later := range s.LaterThan(svc) {
-		s.noteEarlier(later, withdrawn, &api.DueRollback{By: by, Reason: reason})
+		s.noteEarlier(later, withdrawn, due)
 		anyFollows = anyFollows || len(withdrawn) > 0 && later.IsFollowingRollback()
 	}
 	if anyFollows && cmd.GetKeep() == nil && svc.editTrack().Linger(formerGoal) {
@@ -114,7 +118,7 @@ func (s *State) tellLater(svc *Service, cmd *api.Command, wasLive *api.Release, 
 	}
 }
 
-// noteEarlier brings a service's notes up to date. It owes the rollback if it has any of the withdrawn commits.
+// noteEarlier brings a service's notes up to date. It owes the rollback, unless that is nil, if it has any of the withdrawn commits.
 func (s *State) noteEarlier(svc *Service, withdrawn map[string]bool, due *api.DueRollback) {
 	var earlier, later []*branch.Branch
 	if svc.HasRevertUnderWay() {
@@ -127,7 +131,7 @@ func (s *State) noteEarlier(svc *Service, withdrawn map[string]bool, due *api.Du
 	}
 	waited := svc.AwaitingCommits()
 	changed := svc.editBranch().NoteEarlier(earlier, later, withdrawn)
-	if owes := len(withdrawn) > 0 && svc.editTrack().OweRollback(due); changed || owes {
+	if owes := due != nil && len(withdrawn) > 0 && svc.editTrack().OweRollback(due); changed || owes {
 		s.refresh(svc)
 		svc.editBranch().NoteLetThrough(waited)
 	}

@@ -47,7 +47,7 @@ func (s *State) checkKeptInOrder(svc *Service, cmd *api.Command) error {
 
 // releaseToKeep returns what an order to keep chooses in place of what hosts run, or nil.
 func (svc *Service) releaseToKeep(cmd *api.Command) *api.Release {
-	if req := cmd.GetKeep(); svc.Loss == nil || cmd.By == "" || req.Build == "" && !req.Recorded {
+	if req := cmd.GetKeep(); svc.Loss == nil || req.Build == "" && !req.Recorded {
 		return nil
 	} else if req.Recorded {
 		return svc.LiveRelease()
@@ -64,4 +64,15 @@ func (svc *Service) releaseToKeep(cmd *api.Command) *api.Release {
 		}
 	}
 	return release
+}
+
+// checkReadersAreKept refuses to keep data before the programs that may read it. Its hosts take turns under their bounds, and until then
+// the record does not say which of them read it, or with what bounds.
+func (s *State) checkReadersAreKept(data *Service, last *api.Goal) error {
+	for _, name := range slices.Concat(data.Spec.Run.GetReaders(), last.GetReaders()) {
+		if reader := s.services[name]; reader != nil && reader != data && reader.Loss != nil && !fleet.IsDataService(reader.Spec.Run) {
+			return rejection.Conflictf("%s may read %s, and could be restarted for it: first run `fleetwave keep %[1]s`", name, data.Name())
+		}
+	}
+	return nil
 }

@@ -203,6 +203,7 @@ func TestARollbackOfDataTakesTurnsUnderBoundsThatAreNewerThanItsRollout(t *testi
 func TestKeepLetsTheTurnsOfARollbackOfDataGoOn(t *testing.T) {
 	l := withDataBeforeItsReader(t)
 	last := restoredAfter(l, func() { l.Must(rollback()) })
+	about(l, "leaf").Must(keepOf(nil, &api.KeepRequest{Recorded: true}))
 	if kept(about(l, "model"), last); fleet.Count(fleet.Hosts(l.Svc().Turns.GetWaiting())) != 3 {
 		t.Errorf("the turns are %v", l.Svc().Turns)
 	}

@@ -37,7 +37,21 @@ func (s *State) changeServiceAndDrains(cmd *api.Command) Result {
 	before := fleet.Hosts(svc.DrainedHosts)
 	result := s.changeService(cmd)
 	if after := fleet.Hosts(svc.DrainedHosts); result.Err == nil && !svc.Deleted {
-		s.editMembers().AdoptDrains(roaring.AndNot(after, before), roaring.AndNot(before, after))
+		back := roaring.AndNot(before, after)
+		if !back.IsEmpty() {
+			back.AndNot(nodeEffects{s}.KeptDrained())
+		}
+		s.editMembers().AdoptDrains(after, back)
 	}
 	return result
+}
+
+func (s nodeEffects) KeptDrained() *roaring.Bitmap {
+	hosts := roaring.New()
+	for _, svc := range s.servicesInOrder() {
+		if svc.Loss == nil && svc.DrainedHosts != nil {
+			hosts.Or(fleet.Hosts(svc.DrainedHosts))
+		}
+	}
+	return hosts
 }

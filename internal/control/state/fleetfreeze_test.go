@@ -111,7 +111,7 @@ func TestAFreezeOfTheFleetOutlastsARestore(t *testing.T) {
 	l = withLiveCommit(t)
 	l.Must(fleetFreeze("ann", 0))
 	keptAndThawed(l, restoredAfter(l, func() {}))
-	wantFrozenFor(l, fleet.FrozenWithFleet)
+	wantFrozenFor(l, "it was frozen when")
 
 	l = withLiveCommit(t)
 	l.Merge("bad")

@@ -73,8 +73,9 @@ func TestARolloutGoesOnAfterAnOverruleThatLostNoGoal(t *testing.T) {
 	l := New(t, 1, nil)
 	shipped(l, "v1")
 	running := opened(l, "v2")
+	last := l.Svc().Goal
 	l.Must(&api.Command{Kind: &api.Command_BeginTerm{BeginTerm: &api.BeginTerm{LostEntries: true, ByOperator: true}}})
-	l.Must(keepOf(nil, &api.KeepRequest{Recorded: true, Thaw: true}))
+	l.Must(keepOf(last, &api.KeepRequest{Thaw: true}))
 	if l.Must(succeed(running, 1)); l.Svc().FrozenBecause != "" {
 		t.Errorf("it is frozen because %s", l.Svc().FrozenBecause)
 	}

@@ -46,6 +46,7 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 	if byOperator {
 		s.Data().Tokens = nil // Any of them may have been used, or have expired, in what was lost.
 		s.ageSecrets()
+		s.editMembers().ProlongDrains()
 	}
 	for _, svc := range s.Services() {
 		s.keeper(svc).BeginAfterLoss(begin, byOperator)

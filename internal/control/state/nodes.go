@@ -103,7 +103,7 @@ func (s nodeEffects) ReissueGoals() {
 }
 
 func (s nodeEffects) RelayRetired() {
-	s.changeEach(func(svc *Service) bool { return s.keeper(svc).AwaitOperator() })
+	s.changeEach(func(svc *Service) bool { return s.keeper(svc).DoubtLastGoal() })
 }
 
 // changeEach refreshes the services that a function says it has changed.

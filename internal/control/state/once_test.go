@@ -187,11 +187,13 @@ func TestAfterARestoreAPersonSaysHowFarTheRunsGot(t *testing.T) {
 	}
 }
 
-func TestARestoreThatHasLostNoRunAsksNobody(t *testing.T) {
+func TestAfterARestoreThatHasLostNoRunOneAnswerLetsTheNextRun(t *testing.T) {
 	l := newMigrations(t)
 	last := restoredAfter(l, func() {})
 	about(l, migrations).Must(keepOf(last, &api.KeepRequest{Thaw: true}))
 	l.Merge("b")
 	l.Built("b")
+	rejected(l, departure(l, "b"), "any run that a restore has lost")
+	l.Must(resolveOf(l.Svc().SingleRun.Id, api.SingleRun_RESULT_DONE, "a"))
 	permitted(l, "b")
 }

@@ -17,6 +17,9 @@ func (tr *Track) AppliedSinceLoss() bool {
 // SucceedAsLost ends the running rollout as a success that only a goal has shown.
 func (tr Editor) SucceedAsLost() {
 	r := tr.Running()
+	if tr.RunsOnce() {
+		tr.noteDone(r.Release)
+	}
 	if tr.end(tr.lostSuccess()); r.Restart == "" {
 		tr.recordSuccess(r)
 		tr.markShipped(r)

@@ -221,7 +221,7 @@ func (tr Editor) endSingleRun(ending *api.Ending) {
 }
 
 // LoseRuns has a person decide before anything runs once, since any number of runs may be missing from the record. last is the newest
-// that hosts had heard of, and may be nil. No rollout may be running.
+// that hosts had heard of, and may be nil. No run may be under way. The mark outlasts a deletion of the service.
 func (tr Editor) LoseRuns(last *api.SingleRun) {
 	if last.GetResult() == api.SingleRun_RESULT_DONE && !last.Lost {
 		tr.noteDone(&api.Release{Build: last.Build, Commit: last.Commit})

@@ -126,19 +126,27 @@ func (tr *Track) checkReturns(f fault) error {
 		if moved != "" {
 			return rejection.Conflictf("rollout %s had another %s, which a rollback does not take back: %s", back.Rollout, moved, remedy)
 		}
-		if err := tr.registry.CheckDataToReturnTo(tr.Name(), back.Run, stable.Run); err != nil {
-			return rejection.Conflictf("the release of rollout %s %v, and so could not start: first bring that data back; otherwise, %s", back.Rollout, err, remedy)
+		if err := tr.CheckCanStartAfter(stable, back, remedy); err != nil {
+			return err
 		}
-		for _, ref := range fleet.SecretRefs(back.Run) {
-			switch version := tr.versionToKeep(ref, stable); {
-			case version == nil || version.Id == ref.Id:
-			case version.Binary && !ref.AsFile:
-				return rejection.Conflictf("the settings of rollout %s put secret %s in a variable, and its version %d is not text: %s",
-					back.Rollout, ref.Name, version.Version, remedy)
-			case tr.shutsOut(back.Run, stable.Run, ref.Name):
-				return rejection.Conflictf("the settings of rollout %s would give version %d of secret %s to hosts that a later file leaves out: %s",
-					back.Rollout, version.Version, ref.Name, remedy)
-			}
+	}
+	return nil
+}
+
+// CheckCanStartAfter refuses an earlier release that would lack its data, or could not take the stable one's secrets along.
+func (tr *Track) CheckCanStartAfter(stable, back *api.Release, remedy string) error {
+	if err := tr.registry.CheckDataToReturnTo(tr.Name(), back.Run, stable.Run); err != nil {
+		return rejection.Conflictf("the release of rollout %s %v, and so could not start: first bring that data back; otherwise, %s", back.Rollout, err, remedy)
+	}
+	for _, ref := range fleet.SecretRefs(back.Run) {
+		switch version := tr.versionToKeep(ref, stable); {
+		case version == nil || version.Id == ref.Id:
+		case version.Binary && !ref.AsFile:
+			return rejection.Conflictf("the settings of rollout %s put secret %s in a variable, and its version %d is not text: %s",
+				back.Rollout, ref.Name, version.Version, remedy)
+		case tr.shutsOut(back.Run, stable.Run, ref.Name):
+			return rejection.Conflictf("the settings of rollout %s would give version %d of secret %s to hosts that a later file leaves out: %s",
+				back.Rollout, version.Version, ref.Name, remedy)
 		}
 	}
 	return nil

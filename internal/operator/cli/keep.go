@@ -24,7 +24,7 @@ const (
 	hostsAskedAtOnce = 500
 
 	howToKeep   = "Hosts stay as they are, and every service is frozen. Run `fleetwave keep` to take over what they run now."
-	mayNeedKeep = "If hosts may have had decisions that it lacks, they stay as they are, and `fleetwave status` asks for `fleetwave keep`."
+	mayNeedKeep = "If it was waiting to vote, hosts now stay as they are, and every service is frozen, until you run `fleetwave keep --thaw`."
 )
 
 func (a *app) keepCommand() *cobra.Command {
@@ -92,17 +92,21 @@ func (a *app) recordLostUpgrades(ctx context.Context, goals *goalcall.Client, ke
 	return err
 }
 
-// awaitingKeep returns the service that was named, or else all that wait.
+// awaitingKeep returns the service that was named, or else all that wait. Data comes last, since its readers must have been kept.
 func (a *app) awaitingKeep(ctx context.Context, named []string) (services []string, err error) {
 	if len(named) > 0 {
 		return named, nil
 	}
 	list, err := a.client.ListServices(ctx, &api.ListServicesRequest{})
+	var data []string
 	for _, s := range list.GetServices() {
-		if s.AwaitsKeep {
+		if s.AwaitsKeep && fleet.IsDataService(s.Service.Run) {
+			data = append(data, s.Service.Name)
+		} else if s.AwaitsKeep {
 			services = append(services, s.Service.Name)
 		}
 	}
+	services = append(services, data...)
 	if err == nil && len(services) == 0 {
 		a.notef("No service is waiting for that.")
 	}
@@ -212,7 +216,7 @@ func (a *app) printKept(ctx context.Context, service string, now *api.GetService
 	if refs := fleet.SecretRefs(now.Goal.GetStable().GetRun()); len(refs) > 0 {
 		known, err := a.client.ListSecrets(ctx, &api.ListSecretsRequest{Service: service})
 		for _, ref := range refs {
-			if err == nil && !slices.ContainsFunc(known.Secrets, func(s *api.Secret) bool { return s.Id == ref.Id }) {
+			if err == nil && !slices.ContainsFunc(known.Secrets, func(s *api.Secret) bool { return s.Id == ref.Id || s.Name == ref.Name && s.Version > ref.Version }) {
 				a.printf("  Only its hosts still have secret %s, so no new host can start it: run `fleetwave secret set %s %[1]s`.", ref.Name, service)
 			}
 		}

@@ -99,12 +99,8 @@ func (a *app) restoreCommand() *cobra.Command {
 			if err != nil {
 				return recoveryError(err, "`fleetwave controllers` shows whether there is a leader")
 			}
-			next := howToKeep
-			if backup == nil {
-				next = mayNeedKeep
-			}
 			return a.showf(restored, "Restored. The voters are now: %s.\nRemove any other with `fleetwave controllers remove`, "+
-				"or start it and `fleetwave controllers promote` it.\n%s", strings.Join(restored.Voters, ", "), next)
+				"or start it and `fleetwave controllers promote` it.\n%s", strings.Join(restored.Voters, ", "), howToKeep)
 		}))
 	reasonFlag(c, &reason)
 	c.Flags().StringVar(&file, "backup", "", "a `file` from fleetwave backup; without one, the controller's own log is used")

@@ -470,7 +470,7 @@ def overrule(f, name):
 
 
 def keep_recorded(f):
-    """Sends hosts to what the controllers have on record, wherever that needs an order. The leader may be first to give it."""
+    """Sends hosts to what the controllers have on record, wherever that needs an order."""
     def none_waits():
         services = f.ask("ListServices").get("services", [])
         waiting = [s["service"]["name"] for s in services if s.get("awaitsKeep")]
@@ -505,6 +505,7 @@ def overrule_lapses(f):
         overrule(f, "c1"), time.sleep(10), overrule(f, "c2")
         if not f.fact("D60", until(f.leader, 20), f"both controllers were overruled, and there is no leader: {f.why_waiting()}"):
             overrule_all_that_wait(f)
+    command(f, "D60", "keep", "--thaw")
 
 
 @scenario(110, stores=3)
@@ -525,6 +526,7 @@ def overruled(f):
         f.rejoined(c)
     for key in keys:
         f.fact("D60", until(lambda: audited(f, key), 30, 1), "an `overrule` is not in the audit record")
+    command(f, "D60", "keep", "--thaw")
     f.succeeds(rollout, "a rollout through an `overrule`")
 
     f.apply(bake=3)  # A leader with no store and no spare controller is told to show its decisions.
@@ -595,6 +597,7 @@ def restore_from_a_log(f):
         key = restore(f)
     f.fact("D60", until(lambda: audited(f, key), 30, 1), "a `restore` is not in the audit record")
     f.fact("D60", voters(f) == ["c1"], f"only c1 answered the restore, and the voters are {voters(f)}")
+    command(f, "D60", "keep", "--thaw")
     f.succeeds(rollout, "a rollout through a `restore`")
     f.apply()
     f.settle("v4")
