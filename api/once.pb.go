@@ -23,6 +23,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Why a commit of a service with run.once may have no work to do but what has been done already.
+type RunDoubt int32
+
+const (
+	RunDoubt_RUN_DOUBT_UNSPECIFIED RunDoubt = 0
+	// It had been ignored, until source.paths changed.
+	RunDoubt_RUN_DOUBT_NEW_PATHS RunDoubt = 1
+	// It has come in place of a commit that had run.
+	RunDoubt_RUN_DOUBT_REWRITTEN RunDoubt = 2
+	// It stands for a branch's whole history, and the service has had runs before.
+	RunDoubt_RUN_DOUBT_FIRST_COMMIT RunDoubt = 3
+)
+
+// Enum value maps for RunDoubt.
+var (
+	RunDoubt_name = map[int32]string{
+		0: "RUN_DOUBT_UNSPECIFIED",
+		1: "RUN_DOUBT_NEW_PATHS",
+		2: "RUN_DOUBT_REWRITTEN",
+		3: "RUN_DOUBT_FIRST_COMMIT",
+	}
+	RunDoubt_value = map[string]int32{
+		"RUN_DOUBT_UNSPECIFIED":  0,
+		"RUN_DOUBT_NEW_PATHS":    1,
+		"RUN_DOUBT_REWRITTEN":    2,
+		"RUN_DOUBT_FIRST_COMMIT": 3,
+	}
+)
+
+func (x RunDoubt) Enum() *RunDoubt {
+	p := new(RunDoubt)
+	*p = x
+	return p
+}
+
+func (x RunDoubt) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RunDoubt) Descriptor() protoreflect.EnumDescriptor {
+	return file_once_proto_enumTypes[0].Descriptor()
+}
+
+func (RunDoubt) Type() protoreflect.EnumType {
+	return &file_once_proto_enumTypes[0]
+}
+
+func (x RunDoubt) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RunDoubt.Descriptor instead.
+func (RunDoubt) EnumDescriptor() ([]byte, []int) {
+	return file_once_proto_rawDescGZIP(), []int{0}
+}
+
 type SingleRun_Result int32
 
 const (
@@ -68,11 +124,11 @@ func (x SingleRun_Result) String() string {
 }
 
 func (SingleRun_Result) Descriptor() protoreflect.EnumDescriptor {
-	return file_once_proto_enumTypes[0].Descriptor()
+	return file_once_proto_enumTypes[1].Descriptor()
 }
 
 func (SingleRun_Result) Type() protoreflect.EnumType {
-	return &file_once_proto_enumTypes[0]
+	return &file_once_proto_enumTypes[1]
 }
 
 func (x SingleRun_Result) Number() protoreflect.EnumNumber {
@@ -100,7 +156,14 @@ type SingleRun struct {
 	// It stands for any number of runs whose records a restore may have lost. Build and commit are those of the last that hosts had heard of.
 	Lost bool `protobuf:"varint,9,opt,name=lost,proto3" json:"lost,omitempty"`
 	// It has not been started. Its commit brings back a build that has run before, and another has run since.
-	Repeats       bool `protobuf:"varint,10,opt,name=repeats,proto3" json:"repeats,omitempty"`
+	Repeats bool `protobuf:"varint,10,opt,name=repeats,proto3" json:"repeats,omitempty"`
+	// Set with repeats, if that is for a doubt about the commit and not for its bytes.
+	Doubt RunDoubt `protobuf:"varint,11,opt,name=doubt,proto3,enum=fleetwave.v1.RunDoubt" json:"doubt,omitempty"`
+	// The fleet time by which its program has been stopped, even on a host that nobody can reach. It is zero once the program is known to
+	// have gone. Until then nothing else runs, unless its host says so sooner.
+	OverByFleetMs int64 `protobuf:"varint,12,opt,name=over_by_fleet_ms,json=overByFleetMs,proto3" json:"over_by_fleet_ms,omitempty"`
+	// How long after it has drawn the ticket the host is to stop the program by itself.
+	AllowedMs     int64 `protobuf:"varint,13,opt,name=allowed_ms,json=allowedMs,proto3" json:"allowed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +266,27 @@ func (x *SingleRun) GetRepeats() bool {
 		return x.Repeats
 	}
 	return false
+}
+
+func (x *SingleRun) GetDoubt() RunDoubt {
+	if x != nil {
+		return x.Doubt
+	}
+	return RunDoubt_RUN_DOUBT_UNSPECIFIED
+}
+
+func (x *SingleRun) GetOverByFleetMs() int64 {
+	if x != nil {
+		return x.OverByFleetMs
+	}
+	return 0
+}
+
+func (x *SingleRun) GetAllowedMs() int64 {
+	if x != nil {
+		return x.AllowedMs
+	}
+	return 0
 }
 
 // A person's word that a commit of a service with run.once is not to be run.
@@ -359,7 +443,7 @@ var File_once_proto protoreflect.FileDescriptor
 const file_once_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"once.proto\x12\ffleetwave.v1\"\xa1\x03\n" +
+	"once.proto\x12\ffleetwave.v1\"\x97\x04\n" +
 	"\tSingleRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12\x16\n" +
@@ -373,7 +457,11 @@ const file_once_proto_rawDesc = "" +
 	"resolvedBy\x12\x12\n" +
 	"\x04lost\x18\t \x01(\bR\x04lost\x12\x18\n" +
 	"\arepeats\x18\n" +
-	" \x01(\bR\arepeats\"\x81\x01\n" +
+	" \x01(\bR\arepeats\x12,\n" +
+	"\x05doubt\x18\v \x01(\x0e2\x16.fleetwave.v1.RunDoubtR\x05doubt\x12'\n" +
+	"\x10over_by_fleet_ms\x18\f \x01(\x03R\roverByFleetMs\x12\x1d\n" +
+	"\n" +
+	"allowed_ms\x18\r \x01(\x03R\tallowedMs\"\x81\x01\n" +
 	"\x06Result\x12\x16\n" +
 	"\x12RESULT_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vRESULT_DONE\x10\x01\x12\x11\n" +
@@ -391,7 +479,12 @@ const file_once_proto_rawDesc = "" +
 	"\x06result\x18\x03 \x01(\x0e2\x1e.fleetwave.v1.SingleRun.ResultR\x06result\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x10\n" +
 	"\x03run\x18\x05 \x01(\tR\x03run\x12\x18\n" +
-	"\athrough\x18\x06 \x01(\tR\athroughB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\athrough\x18\x06 \x01(\tR\athrough*s\n" +
+	"\bRunDoubt\x12\x19\n" +
+	"\x15RUN_DOUBT_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13RUN_DOUBT_NEW_PATHS\x10\x01\x12\x17\n" +
+	"\x13RUN_DOUBT_REWRITTEN\x10\x02\x12\x1a\n" +
+	"\x16RUN_DOUBT_FIRST_COMMIT\x10\x03B$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_once_proto_rawDescOnce sync.Once
@@ -405,22 +498,24 @@ func file_once_proto_rawDescGZIP() []byte {
 	return file_once_proto_rawDescData
 }
 
-var file_once_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_once_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_once_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_once_proto_goTypes = []any{
-	(SingleRun_Result)(0),  // 0: fleetwave.v1.SingleRun.Result
-	(*SingleRun)(nil),      // 1: fleetwave.v1.SingleRun
-	(*Waiver)(nil),         // 2: fleetwave.v1.Waiver
-	(*ResolveRequest)(nil), // 3: fleetwave.v1.ResolveRequest
+	(RunDoubt)(0),          // 0: fleetwave.v1.RunDoubt
+	(SingleRun_Result)(0),  // 1: fleetwave.v1.SingleRun.Result
+	(*SingleRun)(nil),      // 2: fleetwave.v1.SingleRun
+	(*Waiver)(nil),         // 3: fleetwave.v1.Waiver
+	(*ResolveRequest)(nil), // 4: fleetwave.v1.ResolveRequest
 }
 var file_once_proto_depIdxs = []int32{
-	0, // 0: fleetwave.v1.SingleRun.result:type_name -> fleetwave.v1.SingleRun.Result
-	0, // 1: fleetwave.v1.ResolveRequest.result:type_name -> fleetwave.v1.SingleRun.Result
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	1, // 0: fleetwave.v1.SingleRun.result:type_name -> fleetwave.v1.SingleRun.Result
+	0, // 1: fleetwave.v1.SingleRun.doubt:type_name -> fleetwave.v1.RunDoubt
+	1, // 2: fleetwave.v1.ResolveRequest.result:type_name -> fleetwave.v1.SingleRun.Result
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_once_proto_init() }
@@ -433,7 +528,7 @@ func file_once_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_once_proto_rawDesc), len(file_once_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
