@@ -409,6 +409,7 @@ type branchChange struct {
 	rewritten bool          // a force push has removed the commits after fork
 	fork      string        // the last commit that is still on the branch, or "" if none is
 	held      []*api.Change // the held changes that the commits may bring back
+	runsOnce  bool          // the service has run.once
 }
 
 type commit struct {

@@ -258,3 +258,15 @@ func TestAShallowRepositoryIsNamedAsTheCause(t *testing.T) {
 		t.Errorf("the poll gave %v", err)
 	}
 }
+
+func TestWithRunOnceAForcePushOutsideThePathsIsIgnored(t *testing.T) {
+	w := newRevertWorld(t)
+	w.service.Source.Paths, w.service.Run = []string{"migrations"}, &api.Run{Once: true}
+	w.report()
+	w.change("page.html", "a tpyo")
+	w.report()
+	w.git("commit", "--amend", "-m", "a typo")
+	if w.git("push", "--force", "origin", "main"); !w.report().Ignored {
+		t.Error("the amended commit is to be built, and so to run")
+	}
+}

@@ -72,13 +72,20 @@ func Unresolved(run *api.SingleRun) bool {
 	return run.GetResult() == api.SingleRun_RESULT_FAILED || run.GetResult() == api.SingleRun_RESULT_UNKNOWN
 }
 
+var whyMayRepeat = map[api.RunDoubt]string{
+	api.RunDoubt_RUN_DOUBT_UNSPECIFIED:  "has the very bytes of an earlier run, which another has followed",
+	api.RunDoubt_RUN_DOUBT_NEW_PATHS:    "was ignored until source.paths changed, and may only repeat the last run",
+	api.RunDoubt_RUN_DOUBT_REWRITTEN:    "has come after a commit that had run was taken off the branch, and may repeat that run",
+	api.RunDoubt_RUN_DOUBT_FIRST_COMMIT: "stands for the branch's whole history, and may repeat the service's earlier runs",
+}
+
 // DescribeSingleRun says what has become of a run.
 func DescribeSingleRun(run *api.SingleRun) string {
 	what := fmt.Sprintf("the run of build %s on %s", Short(run.Build), run.Host)
 	if run.Lost {
 		what = "any run that a restore has lost"
 	} else if run.Repeats && Unresolved(run) {
-		return fmt.Sprintf("commit %s has the very bytes of an earlier run, which another has followed", Short(run.Commit))
+		return fmt.Sprintf("commit %s %s", Short(run.Commit), whyMayRepeat[run.Doubt])
 	} else if run.Repeats {
 		what = "the run of commit " + Short(run.Commit)
 	} else if run.Commit != "" {
@@ -105,7 +112,9 @@ func HowToResolve(service string, run *api.SingleRun) string {
 		return fmt.Sprintf("`fleetwave resolve %s -m WHY`, with `--done --through COMMIT` for the newest commit whose work is done%s, "+
 			"or with --retry if none has run since the backup", service, Suffix("; hosts last heard of a run of ", Short(run.Commit)))
 	}
-	if run.Repeats {
+	if run.Doubt != api.RunDoubt_RUN_DOUBT_UNSPECIFIED {
+		return fmt.Sprintf("`fleetwave resolve %s -m WHY`, with --retry to run it, or --done if there is nothing to do", service)
+	} else if run.Repeats {
 		return fmt.Sprintf("`fleetwave resolve %s -m WHY`, with --retry to run those bytes again, or --done if there is nothing to do", service)
 	}
 	return fmt.Sprintf("`fleetwave resolve %s -m WHY`, with --done if its work is done, --retry if it may run again, "+

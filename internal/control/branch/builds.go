@@ -66,8 +66,9 @@ func (br Editor) registerBuild(by string, req *api.RegisterBuildRequest) error {
 	// Registering a build again resets its age, so that it is not collected during the upload.
 	b := br.Build(req.Build)
 	if b == nil {
-		b = &api.Build{Id: req.Build, SizeBytes: req.SizeBytes, Service: br.Name()}
+		b = &api.Build{Id: req.Build, SizeBytes: req.SizeBytes, Service: br.Name(), ForTryout: true}
 	}
+	b.ForTryout = b.ForTryout && req.ForTryout // Bytes that anything else has given too are not only a tryout's.
 	b.Registered, b.RegisteredBy = br.registry.Now(), by
 	b.ForShip = req.Commit == "" && !req.GivenUp && br.registry.Node(by).GetRole() != api.Role_ROLE_BUILDER
 	if tree := req.Tree; tree != nil {
@@ -101,7 +102,7 @@ func (br Editor) recoverBuild(b *api.Build) error {
 		return rejection.Conflictf("build %s cannot be recovered", fleet.Short(b.Id))
 	}
 	br.Builds = slices.Insert(br.Builds, 0, &api.Build{
-		Id: b.Id, SizeBytes: b.SizeBytes, Service: br.Name(), Registered: br.registry.Now(), Recovered: br.registry.Now(),
+		Id: b.Id, SizeBytes: b.SizeBytes, Service: br.Name(), Registered: br.registry.Now(), Recovered: br.registry.Now(), ForTryout: b.ForTryout,
 	})
 	return nil
 }

@@ -161,6 +161,7 @@ func (br Editor) observeCommits(seen *api.ObserveCommitsRequest) error {
 			// A commit with none before it stands for its whole history, so the held change cannot be taken out.
 			br.Commit(seq).HoldOrder, br.Commit(seq).MayHaveLiveChange = order, br.Head == ""
 		}
+		br.Commit(seq).RunDoubt = br.doubtAbout(br.Commit(seq))
 		br.Head, br.seqOf[c.Id] = c.Id, seq
 		br.completeCutMerge(br.Commit(seq))
 		br.recogniseProposals(br.Commit(seq))
@@ -434,6 +435,9 @@ func (br Editor) SourceChanged(spec *api.Service) {
 	shipped := br.ShippedSeq
 	for _, c := range slices.Backward(br.Commits) {
 		if slices.Equal(br.Spec.Source.GetPaths(), next.GetPaths()) {
+			break
+		} else if br.RunsOnce() {
+			br.doubtIgnoredHead()
 			break
 		} else if c.Ignored || c.Dropped {
 			c.Ignored, br.ShippedSeq = false, min(br.ShippedSeq, c.Seq-1)

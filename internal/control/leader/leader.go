@@ -144,6 +144,7 @@ func (l *Leader) Order(now *api.Stamp, cmd *api.Command) (p *Proposal, atOnce bo
 	p = &Proposal{Command: cmd}
 	_, err = l.State.Service(cmd.Service)
 	cmd.Forgotten = err != nil && l.Stores.MayHaveForgotten(cmd.Service)
+	l.addStoredBars(cmd)
 	if err != nil || state.Bookkeeping(cmd) {
 		return p, true, nil
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/rejection"
+	"github.com/fleetwave/fleetwave/internal/control/restore"
 	"github.com/fleetwave/fleetwave/internal/control/rollout"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -81,6 +82,16 @@ func (t *term) checkReadersAreKnown(svc *state.Service, keep *api.Command) error
 	}
 	return nil
 }
+
+// addStoredBars completes the last goal that a keep brings, which lists only the latest bars, with those that the stores have.
+func (l *Leader) addStoredBars(cmd *api.Command) {
+	if cmd.GetKeep() != nil && cmd.LastGoal != nil {
+		cmd.LastGoal = restore.WithBars(cmd.LastGoal, l.Stores.ForgottenBars(cmd.Service))
+	}
+}
+
+// MayLoseDecisions reports whether entries have been committed for some time without becoming durable.
+func (l *Leader) MayLoseDecisions() bool { return l.durability.stuck() }
 
 // answerAfterLoss gives a host no permit, as if there were no leader, so that it restarts what it knows to be good. But it is told if
 // the record has barred that.

@@ -1,12 +1,14 @@
 package leaderdriver
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/restore"
 	"github.com/fleetwave/fleetwave/internal/control/rollout"
 	"github.com/fleetwave/fleetwave/internal/control/state"
 )
@@ -25,34 +27,40 @@ type catalogue struct {
 	parts        map[*state.Service]cataloguePart
 	// serial is that of the replicated state when the catalogue was last compared with it. That is not done again before nextAt.
 	serial uint64
-	nextAt time.Duration
+	// storeEvents is the stores' count of those at that time.
+	storeEvents uint64
+	nextAt      time.Duration
 }
 
 type cataloguePart struct {
 	changedIndex uint64
 	needed, rest []*api.CatalogueEntry
 	hosts        *api.Selector
+	bars         []byte
 }
 
 func (p cataloguePart) sameBuilds(other cataloguePart) bool {
-	same := func(a, b *api.CatalogueEntry) bool { return proto.Equal(a, b) }
-	return slices.EqualFunc(p.needed, other.needed, same) && slices.EqualFunc(p.rest, other.rest, same)
+	return slices.EqualFunc(p.needed, other.needed, sameEntry) && slices.EqualFunc(p.rest, other.rest, sameEntry)
 }
+
+func sameEntry(a, b *api.CatalogueEntry) bool { return proto.Equal(a, b) }
 
 func (t *Term) updateCatalogue(now time.Duration) {
 	c := &t.broadcast.catalogue
-	if c.serial == t.state.Serial() || now < c.nextAt || t.deletionMayBeLost() {
+	if c.serial == t.state.Serial() && c.storeEvents == t.Leader.Stores.EventCount() || now < c.nextAt || t.deletionMayBeLost() {
 		return
 	}
 	if c.parts == nil {
 		c.parts = map[*state.Service]cataloguePart{}
 	}
 	services := t.state.Services()
-	buildsChanged, hostsChanged := c.value.GetHistory() != t.state.History(), c.value == nil
+	forgotten := t.Leader.Stores.ForgottenEntries()
+	buildsChanged, hostsChanged := c.value.GetHistory() != t.state.History() || !slices.EqualFunc(forgotten, c.value.GetForgotten(), sameEntry), c.value == nil
 	for _, svc := range services {
 		if old, known := c.parts[svc]; !known || old.changedIndex != svc.ChangedIndex {
 			part := cataloguePart{changedIndex: svc.ChangedIndex, hosts: proto.CloneOf(svc.Spec.Hosts)}
 			part.needed, part.rest = state.CatalogueEntries(svc)
+			part.bars = t.updateBars(svc, old.bars)
 			c.parts[svc] = part
 			buildsChanged = buildsChanged || !part.sameBuilds(old)
 			hostsChanged = hostsChanged || !proto.Equal(part.hosts, old.hosts)
@@ -65,11 +73,23 @@ func (t *Term) updateCatalogue(now time.Duration) {
 		gap = catalogueGapPerSelector * time.Duration(len(hosts))
 	}
 	if buildsChanged || hostsChanged {
-		whole := &api.Catalogue{Version: t.state.Serial(), History: t.state.History(), Builds: c.buildsOf(services), Hosts: hosts}
+		whole := &api.Catalogue{Version: t.state.Serial(), History: t.state.History(), Builds: c.buildsOf(services), Hosts: hosts, Forgotten: forgotten}
 		c.item = item[*api.Catalogue]{whole, t.broadcast.nextVersion()}
 	}
-	gap += catalogueGapPerBuild * time.Duration(len(c.value.Builds))
+	gap += catalogueGapPerBuild * time.Duration(len(c.value.Builds)+len(forgotten))
+	c.storeEvents = t.Leader.Stores.EventCount()
 	c.serial, c.nextAt = t.state.Serial(), now+min(gap, maxCatalogueGap).Truncate(rollout.StepEvery)
+}
+
+// updateBars sends the stores a service's bars if those differ from some that were sent, and returns what they now have. The stores'
+// own are the better ones while the service waits for keep.
+func (t *Term) updateBars(svc *state.Service, sent []byte) []byte {
+	digests := restore.BarsForStores(svc.ServiceRecord)
+	if svc.Loss != nil || svc.MayRunUnrecorded || bytes.Equal(digests, sent) {
+		return sent
+	}
+	t.broadcast.bars.set(svc.Name(), &api.ServiceBars{Service: svc.Name(), Digests: digests, History: t.state.History()}, len(digests), t.broadcast.nextVersion())
+	return digests
 }
 
 func (c *catalogue) buildsOf(services []*state.Service) []*api.CatalogueEntry {

@@ -31,7 +31,9 @@ type Stores struct {
 	incomplete  map[string]bool            // by store: it has yet to list its bucket
 	// forgotten has, by store, the builds that it keeps although the controllers have forgotten them.
 	forgotten map[string][]*api.Build
-	away      map[string]*absence // the stores that are not connected
+	// forgottenBars has, by store, the bars that it has from before a loss.
+	forgottenBars map[string][]*api.ServiceBars
+	away          map[string]*absence // the stores that are not connected
 	// changes counts the changes to the fields above.
 	changes uint64
 	// events counts those of the changes that may concern any service. The others concern the builds in moved, which the schedule empties.
@@ -57,6 +59,7 @@ func NewStores(relays *Relays) *Stores {
 		unchecked: map[string]map[string]bool{}, failing: map[string]bool{}, incomplete: map[string]bool{},
 		inventories: map[string]map[string]bool{}, forgotten: map[string][]*api.Build{}, away: map[string]*absence{},
 		upToDate: map[string]storesVersion{}, behind: map[string]uint32{}, moved: map[string]bool{}, pace: newStorePace(),
+		forgottenBars: map[string][]*api.ServiceBars{},
 	}
 	for store, since := range current.StoresAway() {
 		s.away[store] = &absence{since: fleet.Millis(since)}
@@ -84,6 +87,7 @@ func (s *Stores) Inventory(store string, inventory *api.Inventory) {
 	s.inventories[store], s.unchecked[store] = builds, unchecked
 	s.incomplete[store], s.pace.receiving[store] = inventory.GetIncomplete(), inventory.GetReceiving()
 	s.forgotten[store] = inventory.GetForgotten()[:min(len(inventory.GetForgotten()), maxForgotten)]
+	s.forgottenBars[store] = inventory.GetForgottenBars()
 	if delete(s.failing, store); inventory.GetFailing() {
 		s.failing[store] = true
 	}
@@ -113,6 +117,7 @@ func (s *Stores) StoreLost(store string) {
 	delete(s.failing, store)
 	delete(s.behind, store)
 	delete(s.forgotten, store)
+	delete(s.forgottenBars, store)
 	delete(s.short, store)
 	if s.away[store] == nil {
 		s.away[store] = &absence{}
@@ -285,7 +290,7 @@ func (s *Stores) NextUpdate(svc *state.Service) *api.Command {
 	for _, store := range slices.Sorted(maps.Keys(s.forgotten)) {
 		for _, b := range s.forgotten[store] {
 			if b.Service == svc.Name() && svc.MayRecover(b) {
-				return &api.Command{Kind: &api.Command_RecoverBuild{RecoverBuild: &api.Build{Id: b.Id, SizeBytes: b.SizeBytes}}}
+				return &api.Command{Kind: &api.Command_RecoverBuild{RecoverBuild: &api.Build{Id: b.Id, SizeBytes: b.SizeBytes, ForTryout: b.ForTryout}}}
 			}
 		}
 	}

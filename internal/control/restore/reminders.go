@@ -9,8 +9,8 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// The goal is all that outlasts the loss of the controllers. So it lists a service's latest bars and successes, although hosts have no use
-// for them.
+// The goal outlasts the loss of the controllers. So it lists a service's latest bars and successes, although hosts have no use for them.
+// The stores keep all the bars of a service that has more.
 
 const (
 	// listedInGoal is how many of each it lists. A service that ships every half hour has that many rollouts in over two days.
@@ -28,6 +28,38 @@ func (k Keeper) RecentBars() (digests []byte) {
 		digests = append(digests, fleet.BarDigest(bar.Build)...)
 	}
 	return digests
+}
+
+// BarsForStores returns the digests of all of a service's bars, or nil if its goal has room for them and for as many more.
+func BarsForStores(record *api.ServiceRecord) []byte {
+	if len(record.Bars)+len(record.OldBars)/fleet.BarDigestBytes <= listedInGoal/2 {
+		return nil
+	}
+	digests := slices.Clone(record.OldBars)
+	for _, bar := range record.Bars {
+		digests = append(digests, fleet.BarDigest(bar.Build)...)
+	}
+	return digests
+}
+
+// WithBars returns a goal that also lists some bars which stores have kept. A store may have missed that one was lifted, so those of the
+// goal's own releases are left out.
+func WithBars(goal *api.Goal, digests []byte) *api.Goal {
+	if len(digests) == 0 {
+		return goal
+	}
+	leftOut := map[string]bool{}
+	for _, r := range fleet.Releases(goal) {
+		leftOut[string(fleet.BarDigest(r.Build))] = true
+	}
+	goal = fleet.ShallowCopy(goal)
+	goal.RecentBars = slices.Clone(goal.RecentBars)
+	for digest := range slices.Chunk(digests, fleet.BarDigestBytes) {
+		if !leftOut[string(digest)] {
+			goal.RecentBars, leftOut[string(digest)] = append(goal.RecentBars, digest...), true
+		}
+	}
+	return goal
 }
 
 func successDigest(rollout string) []byte {

@@ -5,7 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // overruled returns a fleet that runs the commit c1, and whose log an operator has vouched for. Its relay has a goal that is so many epochs
@@ -187,5 +191,18 @@ func TestDataIsNotKeptWhileAReaderIsKnownOnlyToRelays(t *testing.T) {
 	keep := &api.Command{Service: r.Svc().Name(), LastGoal: &api.Goal{Readers: []string{"web"}}, Kind: &api.Command_Keep{Keep: &api.KeepRequest{}}}
 	if err := r.leader.CheckLastGoal(keep); err == nil || !strings.Contains(err.Error(), "fleetwave keep web") {
 		t.Errorf("the answer is %v", err)
+	}
+}
+
+func TestKeepBringsBackTheBarsThatOnlyAStoreHas(t *testing.T) {
+	r := overruled(t, 1, "relay")
+	barred, last := statetest.BuildID("barred long ago"), proto.CloneOf(r.goal)
+	lifted := fleet.BarDigest(last.Stable.Build)
+	bars := &api.ServiceBars{Service: service, Digests: append(fleet.BarDigest(barred), lifted...)}
+	r.leader.Inventory("store-c", &api.Inventory{ForgottenBars: []*api.ServiceBars{bars}})
+	last.Epoch++
+	r.order(&api.Command{By: "ann", LastGoal: last, Kind: &api.Command_Keep{Keep: &api.KeepRequest{}}})
+	if r.runFor(time.Second); r.Svc().Barred(barred) == nil || r.Svc().Barred(last.Stable.Build) != nil {
+		t.Errorf("the old bars are %x", r.Svc().OldBars)
 	}
 }

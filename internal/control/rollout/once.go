@@ -10,6 +10,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/state"
 	"github.com/fleetwave/fleetwave/internal/control/track"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
@@ -52,16 +53,19 @@ func (p *progress) succeedOnce(proven *roaring.Bitmap) Decision {
 }
 
 func (p *progress) prepareRun() Decision {
+	earlier := p.WaitForEarlierRun(p.svc)
 	switch {
-	case p.svc.HasRun(p.Release):
+	case earlier.What == "" && p.svc.HasRun(p.Release):
 		return p.succeedOnce(roaring.New())
-	case p.svc.MustAskToRepeat(p.Release):
+	case earlier.What == "" && p.svc.MustAskToRepeat(p.Release):
 		p.fail(api.Cause_CAUSE_RUN_UNKNOWN, "it was not started")
 		return Decision{}
 	case len(p.Waves) == 0 && p.svc.Build(p.Release.Build).GetReady() == nil:
 		return Decision{Wait: Waitf("its build to be in stores of two regions")}
 	case len(p.Waves) == 0:
 		return Decision{Command: &api.Command{Kind: &api.Command_OpenWave{OpenWave: &api.OpenWave{Rollout: p.Id}}}}
+	case earlier.What != "":
+		return Decision{Wait: earlier}
 	}
 	candidates := roaring.AndNot(p.present, p.svc.ToDrain()) // Those count until their turns.
 	offers := p.Reports.SubjectsAmong(func(string) *roaring.Bitmap { return candidates }, p.Service, api.Fact_KIND_OFFERS_RUN)
@@ -77,6 +81,32 @@ func (p *progress) prepareRun() Decision {
 		wait.What += fmt.Sprintf(" (%s: %s)", p.State.Host(p.counted.Minimum()).Name, p.whyNotHealthy(p.counted.Minimum()))
 	}
 	return Decision{Wait: wait}
+}
+
+// WaitForEarlierRun says why the program of a run that has ended may still be at work, or is the zero Wait. Meanwhile no other run starts,
+// and no commit becomes live.
+func (t *Term) WaitForEarlierRun(svc *state.Service) Wait {
+	run := svc.SingleRun
+	overBy := fleet.Millis(run.GetOverByFleetMs())
+	if t.Now() >= overBy || t.Reports.Hosts(svc.Name(), api.Fact_KIND_RUN_LOST, run.Id).Contains(run.HostNumber) {
+		return Wait{}
+	}
+	host := roaring.BitmapOf(run.HostNumber)
+	for offer := range t.Reports.SubjectsAmong(func(string) *roaring.Bitmap { return host }, svc.Name(), api.Fact_KIND_OFFERS_RUN) {
+		isForNext := svc.Running() != nil && strings.HasPrefix(offer, fleet.OfferOf(svc.Running().Id, ""))
+		if isForNext && t.Reports.Hosts(svc.Name(), api.Fact_KIND_OFFERS_RUN, offer).Contains(run.HostNumber) {
+			return Wait{} // Only a host without a program makes an offer.
+		}
+	}
+	wait := Waitf("the last run's program, which may still be at work on %s, to exit", run.Host)
+	if n := t.State.Host(run.HostNumber); !t.Reports.Present().Contains(run.HostNumber) {
+		if n.GetExcludedBecause() != "" || n.GetRetired() {
+			return Wait{}
+		}
+		wait.What += fmt.Sprintf(" or, if you know that this silent host is off, for `fleetwave hosts exclude %s`", run.Host)
+	}
+	wait.Ends = overBy
+	return wait
 }
 
 // followRun waits for the outcome. A host that is silent may still be running the program, and is waited for until the deadline.

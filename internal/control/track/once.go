@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
@@ -27,6 +28,8 @@ const (
 	maxTicketBytes  = 64
 	// skippedPrefix marks a build among those that was started, and then skipped.
 	skippedPrefix = "skipped "
+	// stopSlack allows for a host that is slow to kill a program, and for its clock.
+	stopSlack = 15 * time.Second
 )
 
 // HasRun reports whether the run of a release's code is done. Its rollout then succeeds without starting it.
@@ -43,10 +46,11 @@ func (tr *Track) bringsBack(release *api.Release) bool {
 	return release.Commit != "" && tr.Stable() != nil && tr.Stable().Build != release.Build
 }
 
-// MustAskToRepeat reports whether a person has yet to say if such a commit is to run.
+// MustAskToRepeat reports whether a person has yet to say if such a commit is to run, or one that the branch has a doubt about.
 func (tr *Track) MustAskToRepeat(release *api.Release) bool {
 	mayRepeat := tr.SingleRun.GetResult() == api.SingleRun_RESULT_TO_RETRY && tr.SingleRun.Build == release.Build
-	return tr.RunsOnce() && tr.PermittedRun() == nil && tr.bringsBack(release) && !tr.HasRun(release) && !mayRepeat
+	inDoubt := tr.bringsBack(release) || tr.CommitByID(release.Commit).GetRunDoubt() != api.RunDoubt_RUN_DOUBT_UNSPECIFIED
+	return tr.RunsOnce() && tr.PermittedRun() == nil && inDoubt && !tr.HasRun(release) && !mayRepeat
 }
 
 func (tr *Track) isDone(name string) bool {
@@ -167,11 +171,18 @@ func (tr Editor) permitRun(offer *api.SingleRun) error {
 	tr.SingleRun = &api.SingleRun{
 		Id: r.Id, Build: r.Release.Build, Commit: r.Release.Commit,
 		Host: tr.registry.Host(offer.HostNumber).Name, HostNumber: offer.HostNumber, Ticket: fleet.Line(offer.Ticket, maxTicketBytes),
+		AllowedMs: fleet.TimeAllowed(r.Policy).Milliseconds(),
 	}
+	tr.SingleRun.OverByFleetMs = tr.overBy(tr.SingleRun.AllowedMs, r.Release.Run)
 	OpenWave(r).Size = 1
 	tr.registry.Record(orders.ByTrain, "permitted %s to run build %s of %s once, in rollout %s%s",
 		tr.SingleRun.Host, fleet.Short(r.Release.Build), tr.Name(), r.Id, fleet.Suffix(", for commit ", fleet.Short(r.Release.Commit)))
 	return nil
+}
+
+// overBy returns the fleet time by which a run that has been permitted by now has been stopped.
+func (tr *Track) overBy(allowedMs int64, run *api.Run) int64 {
+	return tr.registry.Now().FleetMs + allowedMs + run.GetDrainMs() + stopSlack.Milliseconds()
 }
 
 // succeedOnce ends a rollout whose host has proved that the program exited with 0, or whose code has run before.
@@ -200,7 +211,7 @@ func (tr Editor) endSingleRun(ending *api.Ending) {
 		tr.Recalls = nil // There is nothing to go back to.
 	}
 	if r := tr.Running(); ending.Cause == api.Cause_CAUSE_RUN_UNKNOWN && tr.MustAskToRepeat(r.Release) {
-		tr.SingleRun = &api.SingleRun{Id: r.Id, Build: r.Release.Build, Commit: r.Release.Commit, Repeats: true}
+		tr.SingleRun = &api.SingleRun{Id: r.Id, Build: r.Release.Build, Commit: r.Release.Commit, Repeats: true, Doubt: tr.CommitByID(r.Release.Commit).GetRunDoubt()}
 	}
 	if tr.PermittedRun() == nil {
 		return
@@ -208,7 +219,7 @@ func (tr Editor) endSingleRun(ending *api.Ending) {
 	run := proto.CloneOf(tr.SingleRun)
 	switch {
 	case ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED:
-		run.Result = api.SingleRun_RESULT_DONE
+		run.Result, run.OverByFleetMs = api.SingleRun_RESULT_DONE, 0
 	case ending.Cause == api.Cause_CAUSE_RUN_FAILED:
 		run.Result = api.SingleRun_RESULT_FAILED
 	default:
@@ -228,5 +239,9 @@ func (tr Editor) LoseRuns(last *api.SingleRun) {
 	}
 	tr.SingleRun = &api.SingleRun{
 		Id: tr.NewRolloutID("lost runs"), Lost: true, Result: api.SingleRun_RESULT_UNKNOWN, Build: last.GetBuild(), Commit: last.GetCommit(),
+	}
+	if last.GetOverByFleetMs() != 0 { // The fleet's clock has gone back with the record, so its time begins anew.
+		tr.SingleRun.Host, tr.SingleRun.HostNumber, tr.SingleRun.OverByFleetMs = last.Host, last.HostNumber, tr.overBy(last.AllowedMs, tr.Spec.Run)
+		tr.SingleRun.AllowedMs = last.AllowedMs
 	}
 }

@@ -8,8 +8,9 @@ import (
 )
 
 // waitForResolve is the wait of a service whose last run has failed, or has an unknown outcome.
-func waitForResolve(svc *state.Service) rollout.Wait {
-	return rollout.Waitf("a person, since %s: run %s", fleet.DescribeSingleRun(svc.SingleRun), fleet.HowToResolve(svc.Name(), svc.SingleRun))
+func (t *Train) waitForResolve(svc *state.Service) rollout.Wait {
+	return rollout.Waitf("a person, since %s: run %s%s", fleet.DescribeSingleRun(svc.SingleRun), fleet.HowToResolve(svc.Name(), svc.SingleRun),
+		fleet.Suffix("; and for ", t.WaitForEarlierRun(svc).What))
 }
 
 // departInTurn is departWithCommit for a service with run.once, which takes the oldest commit and not the newest.

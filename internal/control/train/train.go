@@ -170,7 +170,7 @@ func (t *Train) cannotStart(svc *state.Service, stage int, waiting *api.Release)
 	case svc.FrozenBecause != "" && !svc.PassesFreeze(waiting):
 		return rollout.Waitf("an operator to thaw it (%s)", svc.FrozenBecause)
 	case svc.AwaitsResolve():
-		return waitForResolve(svc)
+		return t.waitForResolve(svc)
 	case stage == 0 && svc.LacksReplace():
 		return rollout.Waitf("its file to state run.replace")
 	case svc.FrozenBecause == "" && t.Now() < svc.FloorSettles():

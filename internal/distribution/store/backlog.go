@@ -55,10 +55,14 @@ func (b *backlog) add(build string) {
 // remove takes out a build that a publisher is sending, and so is waiting for.
 func (b *backlog) remove(build string) { delete(b.missed, build) }
 
-// list takes a new catalogue. What is new in a session's first catalogue was missed.
+// list takes a new catalogue. What is new in a session's first catalogue was missed, and so was a forgotten build.
 func (b *backlog) list(catalogue *api.Catalogue, first bool, now time.Duration) {
 	before, ranks := b.listed, map[string]int{}
 	b.listed = map[string]listedBuild{}
+	forgotten := map[*api.CatalogueEntry]bool{}
+	for _, entry := range catalogue.Forgotten {
+		forgotten[entry] = true
+	}
 	for _, entry := range catalogue.Builds {
 		build := entry.GetStage().GetBuild()
 		if b.listed[build].Stage != nil {
@@ -66,7 +70,7 @@ func (b *backlog) list(catalogue *api.Catalogue, first bool, now time.Duration) 
 		}
 		b.listed[build] = listedBuild{entry.Stage, entry.Base || entry.GetStage().GetForGroup(), entry.Held || entry.GetStage().GetStored(), ranks[entry.Service]}
 		ranks[entry.Service]++
-		if _, known := b.due[build]; first && before[build].Stage == nil {
+		if _, known := b.due[build]; (first || forgotten[entry]) && before[build].Stage == nil {
 			b.add(build)
 		} else if !known && entry.GetStage().GetStored() {
 			b.due[build] = now + newFor

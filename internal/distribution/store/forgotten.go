@@ -75,11 +75,11 @@ func (s *store) forgotten(stored []string) (builds []*api.Build) {
 			continue
 		}
 		services, signature := known.Services[build], new(api.BuildSignature)
-		if services == nil && s.id.Recall(c.Signature(), signature) == nil && signature.Service != "" {
+		if s.id.Recall(c.Signature(), signature) == nil && services == nil && signature.Service != "" {
 			services = []string{signature.Service}
 		}
 		for _, service := range services {
-			builds = append(builds, &api.Build{Id: build, SizeBytes: c.Manifest().Size(), Service: service})
+			builds = append(builds, &api.Build{Id: build, SizeBytes: c.Manifest().Size(), Service: service, ForTryout: signature.ForTryout})
 		}
 	}
 	return builds

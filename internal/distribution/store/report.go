@@ -78,6 +78,7 @@ func (s *store) report() (*api.Inventory, <-chan struct{}) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	have.ShortOfRoom = unknown == nil && isShortOfRoom(free, s.retention.catalogue)
+	have.ForgottenBars = s.bars.ofOtherHistories(s.retention.seen.History)
 	have.Behind = s.backlog.behind(have, clock.Boot())
 	return have, changed
 }

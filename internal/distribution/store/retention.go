@@ -18,6 +18,7 @@ import (
 // Absence is evidence only if the controllers once knew the build. A catalogue that is of another history than the last, or
 // is behind it, comes from controllers that have lost their log or part of it. The builds that it lacks are forgotten, and
 // not unwanted. The store offers them to the leader, and keeps them until they are listed again, or for keepForgottenFor.
+// If their service is forgotten too, the leader has the other stores fetch them, and keep them in the same way.
 type retention struct {
 	grace     time.Duration
 	term      uint64 // of the leader that sent catalogue
@@ -27,6 +28,8 @@ type retention struct {
 	// The store has been in unbroken contact with this leader from contactSince until lastContact.
 	contactSince, lastContact time.Duration
 	builds                    map[string]*need
+	// givenUp has the forgotten builds that have expired here. Another store's copy does not bring them back.
+	givenUp map[string]bool
 }
 
 // keepForgottenFor bounds the keeping of a build that the controllers do not take back, as when its service is gone. It starts
@@ -108,8 +111,36 @@ func (r *retention) onMessage(term uint64, c *api.Catalogue, now time.Duration) 
 		}
 		n.listed, n.forgotten, n.services = true, false, append(n.services, entry.Service)
 	}
+	for _, entry := range r.toFetch().Builds[len(c.Builds):] {
+		n := r.builds[entry.GetStage().GetBuild()]
+		if n == nil {
+			n = r.need(entry.GetStage().GetBuild(), now)
+			n.forgotten = true
+		}
+		if n.forgotten && !slices.Contains(n.services, entry.Service) {
+			n.services = append(n.services, entry.Service)
+		}
+	}
 	return true
 }
+
+// toFetch returns the catalogue, with its forgotten builds after the others. It leaves out those that this store has seen given up.
+func (r *retention) toFetch() *api.Catalogue {
+	all := fleet.ShallowCopy(r.catalogue)
+	all.Builds = slices.Clip(all.Builds)
+	for _, entry := range all.Forgotten {
+		build := entry.GetStage().GetBuild()
+		if n := r.builds[build]; n.isForgotten() || n == nil && !r.givenUp[build] {
+			all.Builds = append(all.Builds, entry)
+		}
+	}
+	return all
+}
+
+func (n *need) isForgotten() bool { return n != nil && n.forgotten }
+
+// doubtCatalogue begins every grace period anew, since the decisions that have left builds out may yet be lost.
+func (r *retention) doubtCatalogue(now time.Duration) { r.contactSince = now }
 
 // expire forgets the builds that nothing needs any more, and returns them.
 func (r *retention) expire() []string {
@@ -124,10 +155,20 @@ func (r *retention) expire() []string {
 		if !n.listed && n.uploads == 0 && r.lastContact-max(r.contactSince, n.last) >= r.grace {
 			expired = append(expired, build)
 			delete(r.builds, build)
+			r.noteGivenUp(build, n)
 		}
 	}
 	slices.Sort(expired)
 	return expired
+}
+
+func (r *retention) noteGivenUp(build string, n *need) {
+	if r.givenUp == nil {
+		r.givenUp = map[string]bool{}
+	}
+	if n.forgotten {
+		r.givenUp[build] = true
+	}
 }
 
 // kept names every build that has not expired.

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"encoding/hex"
+	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -11,7 +12,10 @@ import (
 // restart, fallback or switch.
 
 // A ticket is this agent's claim on a rollout's one start. It is never saved, so no later agent has it, whatever its disk says.
-type ticket struct{ rollout, text string }
+type ticket struct {
+	rollout, text string
+	drawn         time.Duration
+}
 
 func (rs *releases) runsOnce() bool { return rs.assigned.Release.GetRun().GetOnce() }
 
@@ -26,7 +30,16 @@ func (rs *releases) permittedRun() *api.SingleRun {
 // hasTicket reports whether the one start is this agent's, and has yet to be ordered.
 func (m *Machine) hasTicket() bool {
 	run := m.permittedRun()
-	return run != nil && m.ticket == ticket{run.Id, run.Ticket}
+	return run != nil && m.ticket.rollout == run.Id && m.ticket.text == run.Ticket
+}
+
+// stopRunAt returns when the supervisor is to stop the program that this agent has a ticket for, or zero. The ticket was drawn after
+// the rollout began and before the run was permitted. So that is no sooner than the deadline, and no later than the leader reckons.
+func (m *Machine) stopRunAt() time.Duration {
+	if !m.runsOnce() || m.permittedRun().GetAllowedMs() == 0 {
+		return 0
+	}
+	return m.ticket.drawn + fleet.Millis(m.permittedRun().AllowedMs)
 }
 
 // programOfRun does not mistake an earlier rollout's program of the same release for this one's.
@@ -58,7 +71,7 @@ func (m *Machine) advanceOnce() {
 			m.ticket = ticket{}
 		}
 	case m.permittedRun() == nil && m.ticket.rollout != r.Rollout && m.isReadyToRun(r):
-		m.ticket = ticket{r.Rollout, hex.EncodeToString(m.Nonce())}
+		m.ticket = ticket{r.Rollout, hex.EncodeToString(m.Nonce()), m.now}
 	}
 }
 
@@ -96,5 +109,14 @@ func (m *Machine) reportOnce(report *api.ServiceReport) {
 	case !m.hasTicket() && m.supervisorIsCurrent() && m.programOfRun() == nil:
 		add(api.Fact_KIND_RUN_LOST, r.Rollout)
 		report.Trouble = "the host, its agent or its supervisor has gone down since the run was permitted, and has no record of its end"
+	}
+}
+
+// reportRunGone tells the leader that nothing is left here of a run that has ended, so that the next need not wait for its time to be up.
+func (m *Machine) reportRunGone(report *api.ServiceReport) {
+	run := m.goal.SingleRun
+	isAwaited := run.GetOverByFleetMs() != 0 && run.Result != api.SingleRun_RESULT_UNSPECIFIED && run.HostNumber == m.Host.GetNumber()
+	if isAwaited && m.supervisorIsCurrent() && len(m.supervisor.GetPrograms()) == 0 && !m.supervisor.GetExiting() {
+		report.Facts = append(report.Facts, &api.Fact{Kind: api.Fact_KIND_RUN_LOST, Subject: run.Id})
 	}
 }

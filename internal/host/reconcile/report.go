@@ -66,6 +66,7 @@ func (m *Machine) Report() *api.ServiceReport {
 	if m.runsOnce() {
 		m.reportOnce(report)
 	}
+	m.reportRunGone(report)
 	return report
 }
 

@@ -1,6 +1,10 @@
 package supervisor
 
-import "github.com/fleetwave/fleetwave/api"
+import (
+	"time"
+
+	"github.com/fleetwave/fleetwave/api"
+)
 
 // endSingleRun follows the exit with 0 of a command with run.once. It is done once the processes that it left have followed, within one
 // drain. Until then they may be doing its work, and get no signal.
@@ -16,4 +20,21 @@ func (s *supervisor) endSingleRun(p *program) {
 	default:
 		s.fail(p, api.Program_FAULT_CRASHED, errDaemon)
 	}
+}
+
+// stopAtDeadline stops a single run when its time is up, even if the agent has gone or cannot reach the controllers. They count on that
+// before they let another host run. The function that it returns calls it off.
+func (s *supervisor) stopAtDeadline(p *program) (cancel func() bool) {
+	at := time.Duration(p.order.GetStopAtNs())
+	if at == 0 {
+		return func() bool { return false }
+	}
+	return time.AfterFunc(at-s.now(), func() {
+		s.logf(p, "is out of time")
+		s.update(func() {
+			if p.status.Phase != api.Program_PHASE_ENDED && !p.status.Done {
+				s.stop(p)
+			}
+		})
+	}).Stop
 }

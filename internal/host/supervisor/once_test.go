@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
 
 func TestASingleRunIsDoneOnlyOnceAllOfItsProcessesAre(t *testing.T) {
@@ -23,4 +24,15 @@ func TestASingleRunFailsIfItsProcessesHaveToBeKilled(t *testing.T) {
 	if p := r.awaitFault(r.start([]string{"sh", "-c", "sleep 600 &"}), api.Program_FAULT_CRASHED, "left processes in the background"); p.Done {
 		t.Error("it counts as done")
 	}
+}
+
+func TestASingleRunIsStoppedAtItsDeadlineWithoutAnOrder(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_NONE)
+	r.run.Once, r.run.Command = true, []string{"sh", "-c", "trap 'echo sig$()nalled; exit' TERM; echo working; while :; do sleep 0.05; done"}
+	r.order(&api.SupervisorOrder{Order: &api.SupervisorOrder_Start{Start: &api.StartProgram{
+		Program: 1, Release: &api.Release{Build: "b", Run: r.run}, ByNs: int64(longPermit()), StartTimeoutMs: r.run.Health.StartTimeoutMs, Dir: r.build,
+		StopAtNs: int64(clock.Boot() + 3*time.Second),
+	}}})
+	r.awaitLogTimes("is out of time", 1)
+	r.awaitLogTimes("signalled", 1)
 }

@@ -8,7 +8,7 @@ var orderBugs = []Bug{
 	},
 	{
 		Name: "run-a-migration-again", Promise: "once", What: "a new agent takes the start that was permitted to the one before it",
-		Edits: []Edit{{"internal/host/reconcile/once.go", "return run != nil && m.ticket == ticket{run.Id, run.Ticket}", "return run != nil"}},
+		Edits: []Edit{{"internal/host/reconcile/once.go", "return run != nil && m.ticket.rollout == run.Id && m.ticket.text == run.Ticket", "return run != nil"}},
 		Check: []string{"explore", "--with", "order", "--seeds", "20"},
 	},
 	{
