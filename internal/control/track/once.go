@@ -221,7 +221,7 @@ func (tr Editor) endSingleRun(ending *api.Ending) {
 	case ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED:
 		run.Result, run.OverByFleetMs = api.SingleRun_RESULT_DONE, 0
 	case ending.Cause == api.Cause_CAUSE_RUN_FAILED:
-		run.Result = api.SingleRun_RESULT_FAILED
+		run.Result = api.SingleRun_RESULT_FAILED // Processes that it has left may still be saving.
 	default:
 		run.Result = api.SingleRun_RESULT_UNKNOWN
 	}
