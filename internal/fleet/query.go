@@ -19,6 +19,8 @@ import (
 type Query struct {
 	// LooksBack is how far into the past it sees, besides $window and the ranges that ShortenRanges can shorten.
 	LooksBack time.Duration
+	// Pause is how long rollouts pause after a bad build for its sake, if that is not for LooksBack.
+	Pause time.Duration
 	// Unreadable says why it may see further than that. It is empty if it cannot, or if the file states looks_back.
 	Unreadable string
 	// UsesWindow means that it has $window, and Shortens that it has a range that can be shortened.
@@ -90,7 +92,9 @@ func ReadQuery(c *api.Comparison) Query {
 	if len(c.Command) == 0 {
 		q = parseQuery(c.Query, c.LooksBackMs == nil)
 	}
-	if c.LooksBackMs != nil {
+	if c.OnlyPauses {
+		q.Pause, q.Unreadable = Millis(c.GetLooksBackMs()), ""
+	} else if c.LooksBackMs != nil {
 		q.LooksBack, q.Unreadable = max(q.LooksBack, Millis(*c.LooksBackMs)), ""
 	}
 	return q

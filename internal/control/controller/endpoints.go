@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 
+	"connectrpc.com/connect"
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -27,7 +28,8 @@ type endpointList struct {
 func (control) ListEndpoints(ctx context.Context, req *api.ListEndpointsRequest) (*api.ListEndpointsResponse, error) {
 	list, err := read(ctx, readService(req.Service, func(t *term, svc *state.Service) *endpointList {
 		list := &endpointList{groups: t.leader.Endpoints(svc)}
-		list.ListEndpointsResponse = &api.ListEndpointsResponse{Version: versionOf(list.groups, t.state.NewestNodeVersion(), svc.Goal.GetMovedHosts()), LeaderIsNew: t.leader.IsNew()}
+		list.ListEndpointsResponse = &api.ListEndpointsResponse{Version: versionOf(list.groups, t.state.NewestNodeVersion(), svc.Goal.GetMovedHosts())}
+		list.LeaderIsNew = t.leader.IsNew() || svc.Loss != nil // Until keep, the record is no better than a balancer's last list.
 		if list.Version == req.KnownVersion {
 			return list
 		}
@@ -41,7 +43,9 @@ func (control) ListEndpoints(ctx context.Context, req *api.ListEndpointsRequest)
 		}
 		return list
 	}))
-	if err != nil {
+	if connect.CodeOf(err) == connect.CodeNotFound && termOf(ctx).mayHaveLost(req.Service) {
+		return nil, errLostService(req.Service)
+	} else if err != nil {
 		return nil, err
 	}
 	for i, hosts := range list.hosts {

@@ -48,6 +48,18 @@ func (t *term) checkLastGoal(keep *api.Command) error {
 	return t.leader.CheckLastGoal(keep)
 }
 
+func (t *term) mayHaveLost(service string) bool {
+	t.machine.Lock()
+	defer t.machine.Unlock()
+	return t.leader.MayHaveLost(service)
+}
+
+// errLostService stands in for "not found", on which a balancer would drop the hosts of a service that still serves.
+func errLostService(service string) error {
+	return wire.Refusal(connect.CodeFailedPrecondition, fmt.Errorf("%s is not on record, but a restore may have lost it: "+
+		"if so, apply its file, and run `fleetwave keep %[1]s`", service))
+}
+
 // keepLabels comes before a host's certificate is renewed. If a restore has lost a change of its labels, it makes that change again, so
 // that the host stays in its services.
 func (t *term) keepLabels(host *api.Node) error {

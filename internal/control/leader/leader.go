@@ -58,6 +58,8 @@ type Config struct {
 	FormerSecret []byte
 	// Entropy supplies the nonces of challenges.
 	Entropy io.Reader
+	// RelaysBefore names the connected relays that are older than a series of releases. It may be nil.
+	RelaysBefore func(series string) []string
 }
 
 // A Leader makes the decisions of one term. It passes each event to the part that deals with it. The embedded parts take
@@ -138,6 +140,9 @@ func (l *Leader) Order(now *api.Stamp, cmd *api.Command) (p *Proposal, atOnce bo
 		return nil, false, ErrStuck
 	}
 	if err := l.State.CheckNamesTarget(cmd); err != nil {
+		return nil, false, err
+	}
+	if err := l.checkNodesKnow(cmd); err != nil {
 		return nil, false, err
 	}
 	cmd.At, cmd.Decided = now, now

@@ -90,6 +90,11 @@ func (l *Leader) addStoredBars(cmd *api.Command) {
 	}
 }
 
+// MayHaveLost reports whether a service that is not on record may be running all the same. A new leader has yet to hear who knows it.
+func (l *Leader) MayHaveLost(service string) bool {
+	return !l.State.HasEveryDurableEntry() && (l.IsNew() || slices.Contains(l.Stores.LostServices(), service))
+}
+
 // MayLoseDecisions reports whether entries have been committed for some time without becoming durable.
 func (l *Leader) MayLoseDecisions() bool { return l.durability.stuck() }
 

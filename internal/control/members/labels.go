@@ -43,6 +43,7 @@ func (reg Editor) relabel(by string, n *api.Node, change *api.ChangeNodeRequest)
 	if err := reg.services.CheckLabels(n); err != nil && change.Reason != labelsWereLost {
 		return err
 	}
+	n.LabelsSinceLoss = reg.labelsSinceLoss(n, change)
 	n.LabelsVersion = reg.Serial() + 1
 	reg.putNode(n)
 	reg.services.Relabelled(former)
@@ -62,8 +63,12 @@ func describeLabels(labels map[string]string) string {
 // That is so only if the order has been lost. Otherwise it returns nil.
 func (reg *Registry) LostLabels(certified *api.Node) *api.ChangeNodeRequest {
 	n := reg.Node(certified.Name)
-	if n == nil || !bytes.Equal(n.PublicKey, certified.PublicKey) || certified.LabelsVersion <= n.LabelsVersion && !reg.neverHadLabels(n, certified) {
+	if n == nil || !bytes.Equal(n.PublicKey, certified.PublicKey) {
 		return nil
+	} else if certified.LabelsVersion <= n.LabelsVersion && !reg.neverHadLabels(n, certified) {
+		if certified = withLaterChanges(certified, n); certified == nil {
+			return nil
+		}
 	}
 	change := &api.ChangeNodeRequest{
 		Name: n.Name, Action: api.ChangeNodeRequest_ACTION_LABEL, SetLabels: certified.Labels, Reason: "its certificate has them, from an order that has been lost",

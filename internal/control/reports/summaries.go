@@ -83,9 +83,11 @@ func (r *Relays) Summary(relay string, s *api.Summary) error {
 	// A small aggregate can cause much work. So a service may have one that is whole, and then one that is partial.
 	lastWasPartial, limit := map[string]bool{}, r.work+summaryBudget
 	for _, t := range s.Aggregates {
-		// Those of a deleted service are kept. It may be created again, and partial ones then rest on them.
+		// Those of a deleted service are kept. It may be created again, and partial ones then rest on them. So are those of a service
+		// that a restore has lost, since a relay does not send them again when the service is back on record.
 		if _, err := r.known.Service(t.Service); err != nil && t.Service != aboutHosts {
-			if report.noteUnrecorded(t); r.known.AbsentSince(t.Service) == 0 {
+			report.noteUnrecorded(t)
+			if mayBeLost := !r.known.HasEveryDurableEntry() && report.unrecorded[t.Service].epoch > 0; r.known.AbsentSince(t.Service) == 0 && !mayBeLost {
 				continue
 			}
 		}

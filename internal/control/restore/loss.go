@@ -151,12 +151,14 @@ func (k Keeper) endLoss(cmd *api.Command, req *api.KeepRequest) error {
 		k.MayRunUnrecorded = true // Lost labels may have given it to hosts that nobody has asked.
 	}
 	k.registry.Record(cmd.By, "had the hosts of %s keep build %s%s", k.Name(), cmp.Or(fleet.Short(k.Stable().GetBuild()), "none"), fleet.Suffix(": ", req.Reason))
-	switch {
+	switch leftHotfix := stableIn(last, 0).GetHotfixCommit(); {
 	case !onlyFrozenByLoss:
 	case barred != "" && k.Spec.Source != nil:
 		k.FrozenBecause = "build " + fleet.Short(barred) + " was rolled back before the restore, and the branch may still have its fault"
 	case last != nil && k.lostHold(last) != "":
 		k.FrozenBecause = "hosts were given a build that leaves out commit " + fleet.Short(k.lostHold(last)) + ": hold it again first, or it will ship"
+	case leftHotfix != "" && leftHotfix != k.Stable().GetHotfixCommit():
+		k.FrozenBecause = "hosts have been taken off the hotfix at commit " + fleet.Short(leftHotfix) + ", whose change the branch may lack"
 	case !loss.Froze: // A paused rollout has just run out of time.
 	case k.lostFreeze(cmd.LastGoal) != "":
 		k.FrozenBecause = k.lostFreeze(cmd.LastGoal)
@@ -323,7 +325,7 @@ func (k Keeper) keepBuild(cmd *api.Command, prefix string, last *api.Goal) error
 	if build.Ready == nil {
 		return rejection.Conflictf("build %s is not in stores of two regions", fleet.Short(build.Id))
 	}
-	if err := k.CheckMayBeKept(build.Id); err != nil {
+	if err := k.CheckMayBeKept(build); err != nil {
 		return err
 	}
 	if coming := (&api.Release{Run: k.ComingSettings(), Rollout: k.Stable().GetRollout()}); !k.AppliedSinceLoss() { // A file that has been applied since is meant.

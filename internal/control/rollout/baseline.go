@@ -154,7 +154,7 @@ func LookBack(policy *api.Policy) time.Duration {
 	longest := max(LongStallPause, fleet.Millis(policy.BakeMs))
 	for _, c := range policy.Comparisons {
 		q := fleet.ReadQuery(c)
-		if longest = max(longest, q.LooksBack); hidesItsLookBack(q) {
+		if longest = max(longest, q.LooksBack, q.Pause); hidesItsLookBack(q) {
 			longest = max(longest, assumedLookBack)
 		}
 	}

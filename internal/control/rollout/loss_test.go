@@ -206,3 +206,22 @@ func TestKeepBringsBackTheBarsThatOnlyAStoreHas(t *testing.T) {
 		t.Errorf("the old bars are %x", r.Svc().OldBars)
 	}
 }
+
+func TestWhatRelaysSayOfALostServiceCountsOnceItIsBackOnRecord(t *testing.T) {
+	r := overruled(t, 0, "relay")
+	hosts := fleet.EncodeHosts(r.AllHosts())
+	healthy := &api.FactSet{Fact: &api.Fact{Kind: api.Fact_KIND_HEALTHY, Subject: "release"}, Hosts: hosts}
+	summary := &api.Summary{PresentHosts: hosts, Aggregates: []*api.Aggregate{{Service: "web", GoalEpoch: 9, Facts: []*api.FactSet{healthy}}}}
+	if err := r.leader.Summary("relay", summary); err != nil {
+		t.Fatal(err)
+	}
+	if r.runFor(time.Minute); !r.leader.MayHaveLost("web") || r.leader.MayHaveLost("another") {
+		t.Error("it misjudges which services may be lost")
+	}
+	spec := proto.CloneOf(r.Svc().Spec)
+	spec.Name = "web"
+	r.Must(&api.Command{Service: "web", Forgotten: true, Kind: &api.Command_ApplyService{ApplyService: spec}})
+	if found := r.leader.Reports.Hosts("web", api.Fact_KIND_HEALTHY, "release"); found.GetCardinality() != 3 {
+		t.Errorf("the healthy hosts are %v", found)
+	}
+}

@@ -154,3 +154,35 @@ func TestNoCommitReplacesAHotfixWhoseRecordIsLost(t *testing.T) {
 	keptAndThawed(l, restoredAfter(l, func() { shipHotfix(l, "fix") }))
 	rejected(l, thawOf(false), "--replace-hotfix")
 }
+
+func TestALabelThatIsGivenAfterARestoreLeavesTheNewerOnesOfTheCertificate(t *testing.T) {
+	l := New(t, 1, nil)
+	var certified *api.Node
+	restoredAfter(l, func() {
+		l.Must(labelled("h1", "tier", "web"))
+		l.Must(labelled("h1", "owner", "ads"))
+		certified = l.Node("h1")
+	})
+	l.Must(labelled("h1", "owner", "search"))
+	if labels := l.LostLabels(certified).GetSetLabels(); labels["tier"] != "web" || labels["owner"] != "search" {
+		t.Fatalf("it is to have %v", labels)
+	}
+	if l.Must(&api.Command{Kind: &api.Command_ChangeNode{ChangeNode: l.LostLabels(certified)}}); l.LostLabels(certified) != nil {
+		t.Error("they are given again")
+	}
+}
+
+func TestTheBuildOfATryoutThatARestoreHasLostDoesNotShip(t *testing.T) {
+	l := withStable(t, 4)
+	keptAndThawed(l, restoredAfter(l, func() {}))
+	l.Must(&api.Command{Kind: &api.Command_RecoverBuild{RecoverBuild: &api.Build{Id: BuildID("pr"), ForTryout: true}}})
+	rejected(l, Start("pr"), "unmerged code")
+	l.Publish("pr") // An operator has uploaded the very files.
+	l.Must(Start("pr"))
+}
+
+func TestAChoiceAtKeepThatTakesHostsOffALostHotfixLeavesTheServiceFrozen(t *testing.T) {
+	l := withLiveCommit(t)
+	l.Must(keepOf(restoredAfter(l, func() { shipHotfix(l, "fix") }), &api.KeepRequest{Recorded: true, Thaw: true}))
+	wantFrozenFor(l, "off the hotfix")
+}

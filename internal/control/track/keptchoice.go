@@ -1,13 +1,13 @@
 package track
 
 import (
-	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/branch"
+	"github.com/fleetwave/fleetwave/internal/control/rejection"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -30,13 +30,16 @@ func (tr *Track) BuildsChosenBy(req *api.KeepRequest) (builds []string) {
 }
 
 // CheckMayBeKept refuses a build that an order to ship would refuse for its own sake.
-func (tr *Track) CheckMayBeKept(id string) error {
-	order := &api.StartRolloutRequest{Build: id}
-	build, commit, err := tr.BuildToShip(order)
+func (tr *Track) CheckMayBeKept(build *api.Build) error {
+	release, _, err := tr.ReleaseOf(build, nil)
 	if err == nil {
-		_, _, err = tr.ReleaseOf(build, commit)
+		release.Run = tr.ComingSettings()
+		err = tr.CheckStep(Step{To: release, DespiteFreeze: true, LoseCommits: true})
 	}
-	return cmp.Or(tr.checkNotOnlyTried(order), err)
+	if err != nil {
+		return rejection.Conflictf("after a plain `fleetwave keep`, an order to ship that build would be answered: %v", err)
+	}
+	return nil
 }
 
 // KeepSecretsOf gives each stage's stable release the versions of its secrets that the stage's hosts have, unless it has newer ones.

@@ -62,6 +62,9 @@ func (tr *Track) checkNotOnlyTried(build string) error {
 				fleet.Short(build), t.Tryout.Ref)
 		}
 	}
+	if tr.Build(build).GetForTryout() && tr.isOnlyTried(build) { // The build's own mark outlasts the tryout's record, also in a restore.
+		return rejection.Conflictf("build %s was made for a tryout, from unmerged code: merge that, or ship it with `fleetwave hotfix`", fleet.Short(build))
+	}
 	return nil
 }
 

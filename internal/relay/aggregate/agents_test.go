@@ -83,3 +83,30 @@ func TestAgentsThatShareAnIdentityAreNamedAndRestartsAreNot(t *testing.T) {
 	b.pass(time.Minute)
 	b.want("once the copy is gone", findings(), []string{})
 }
+
+func TestAnAgentThatKnowsNoDataGetsNoPermitForAReaderAndProvesNothing(t *testing.T) {
+	for version, served := range map[string]bool{"0.4.0": false, "0.5.0": true} {
+		t.Run(version, func(t *testing.T) {
+			b, reader := newBench(t), goal("web", 1)
+			for _, r := range fleet.Releases(reader) {
+				r.Run = &api.Run{Command: []string{"./server"}, Reads: map[string]*api.Read{"flags": {}}}
+			}
+			l, h := b.lead(1, reader), b.join(1, "us")
+			b.down(h)
+			b.must(b.FromHost(b.now, h, &api.HostToRelay{Report: &api.Report{
+				Number: 1, Facts: []*api.Fact{{Kind: api.Fact_KIND_AGENT_VERSION, Subject: version}}, Services: []*api.ServiceReport{healthy("web", 1, "new")},
+			}}))
+			b.down(h)
+			b.ask(h, 1, "new")
+			up := b.up(l)
+			b.want("a reason is given", up.Summary.Aggregates[0].Troubles[1] != "", !served)
+			b.must(b.FromLeader(b.now, l, grant(up.Asks, 1)))
+			b.want("it gets a permit", len(b.down(h)) > 0, served)
+
+			b.must(b.FromLeader(b.now, l, &api.FromLeader{Challenges: []*api.Challenge{{Service: "web", Release: "new", Nonce: nonce(3)}}}))
+			b.down(h)
+			b.must(b.FromHost(b.now, h, &api.HostToRelay{Proof: &api.Proof{Nonce: nonce(3), Mac: make([]byte, fleet.ProofBytes)}}))
+			b.want("its proof is passed on", b.up(l).Proofs[0].Macs[0] != nil, served)
+		})
+	}
+}

@@ -164,7 +164,7 @@ func (r *Relay) issuePermits() {
 		}
 		for i, a := range b.asks {
 			// An ask can come before the report that gives the agent's version.
-			if !a.host.isServed(a.service) {
+			if !a.host.isServed(a.service) || r.mustNotStart(a) {
 				a.host.asks--
 				continue
 			}

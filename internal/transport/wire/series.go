@@ -91,6 +91,19 @@ func (s *Server) OlderServers() []string {
 	return slices.Compact(slices.Sorted(maps.Values(s.older)))
 }
 
+// RelaysBefore names the relays that are connected with an earlier series than one, which must be no later than this program's.
+func (s *Server) RelaysBefore(series string) (names []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for sock, name := range s.older {
+		if sock.peer.Role == api.Role_ROLE_RELAY && fleet.IsNewer(series, sock.series) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
 // noteSeries keeps track of a caller that is older than this program, for as long as its socket is open.
 func (s *Server) noteSeries(sock *socket, isStream bool) {
 	if !fleet.IsNewer(fleet.ReleaseSeries, sock.series) {
