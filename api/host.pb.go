@@ -1403,7 +1403,9 @@ type StartProgram struct {
 	// One for each of run.reads.
 	Data []*DataVersion `protobuf:"bytes,10700,rep,name=data,proto3" json:"data,omitempty"`
 	// The release has yet to succeed.
-	Candidate     bool `protobuf:"varint,640,opt,name=candidate,proto3" json:"candidate,omitempty"`
+	Candidate bool `protobuf:"varint,640,opt,name=candidate,proto3" json:"candidate,omitempty"`
+	// With run.once: when the supervisor is to stop the program, if no order has done so.
+	StopAtNs      int64 `protobuf:"varint,12100,opt,name=stop_at_ns,json=stopAtNs,proto3" json:"stop_at_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1577,6 +1579,13 @@ func (x *StartProgram) GetCandidate() bool {
 		return x.Candidate
 	}
 	return false
+}
+
+func (x *StartProgram) GetStopAtNs() int64 {
+	if x != nil {
+		return x.StopAtNs
+	}
+	return 0
 }
 
 type SecretVariable struct {
@@ -2780,7 +2789,7 @@ const file_host_proto_rawDesc = "" +
 	"\x11settings_revision\x18\x03 \x01(\x04R\x10settingsRevision\"F\n" +
 	"\aMakeWay\x12\x13\n" +
 	"\x05by_ns\x18\x01 \x01(\x03R\x04byNs\x12&\n" +
-	"\x0fhold_clients_ms\x18\x02 \x01(\x03R\rholdClientsMs\"\xfc\x06\n" +
+	"\x0fhold_clients_ms\x18\x02 \x01(\x03R\rholdClientsMs\"\x9b\a\n" +
 	"\fStartProgram\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x13\n" +
@@ -2802,7 +2811,9 @@ const file_host_proto_rawDesc = "" +
 	"\x04home\x18\xa4? \x01(\x0e2\x16.fleetwave.v1.Run.HomeR\x04home\x12%\n" +
 	"\x0ehome_user_file\x18\xa5? \x01(\tR\fhomeUserFile\x12.\n" +
 	"\x04data\x18\xccS \x03(\v2\x19.fleetwave.v1.DataVersionR\x04data\x12\x1d\n" +
-	"\tcandidate\x18\x80\x05 \x01(\bR\tcandidate\x1a6\n" +
+	"\tcandidate\x18\x80\x05 \x01(\bR\tcandidate\x12\x1d\n" +
+	"\n" +
+	"stop_at_ns\x18\xc4^ \x01(\x03R\bstopAtNs\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a>\n" +

@@ -71,6 +71,7 @@ const (
 	// With run.once. The subject is a rollout, a colon and a ticket: the host is ready to run the program, if it is permitted to.
 	Fact_KIND_OFFERS_RUN Fact_Kind = 10600
 	// The subject is a rollout: its program has exited with 0, or the host cannot tell what became of it. See also KIND_FAILED.
+	// Once the run has ended, the second says that the host has no program of it any more.
 	Fact_KIND_RUN_DONE Fact_Kind = 10601
 	Fact_KIND_RUN_LOST Fact_Kind = 10602
 	// There is no subject. A program has the traffic, and the host cannot tell whether it is healthy.
@@ -1615,8 +1616,12 @@ type FromLeader struct {
 	TakesPartialAggregates bool `protobuf:"varint,1200,opt,name=takes_partial_aggregates,json=takesPartialAggregates,proto3" json:"takes_partial_aggregates,omitempty"`
 	// Its hosts are left out, because they are those of the last one on this connection.
 	CatalogueHasSameHosts bool `protobuf:"varint,1202,opt,name=catalogue_has_same_hosts,json=catalogueHasSameHosts,proto3" json:"catalogue_has_same_hosts,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// To stores only. The decisions behind the catalogue are not becoming durable, so a build that it lacks may yet be needed.
+	CatalogueMayBeLost bool `protobuf:"varint,12100,opt,name=catalogue_may_be_lost,json=catalogueMayBeLost,proto3" json:"catalogue_may_be_lost,omitempty"`
+	// To stores only, which keep them through a restore: the bars of services that have too many for their goals to list.
+	Bars          []*ServiceBars `protobuf:"bytes,12101,rep,name=bars,proto3" json:"bars,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FromLeader) Reset() {
@@ -1745,6 +1750,20 @@ func (x *FromLeader) GetCatalogueHasSameHosts() bool {
 		return x.CatalogueHasSameHosts
 	}
 	return false
+}
+
+func (x *FromLeader) GetCatalogueMayBeLost() bool {
+	if x != nil {
+		return x.CatalogueMayBeLost
+	}
+	return false
+}
+
+func (x *FromLeader) GetBars() []*ServiceBars {
+	if x != nil {
+		return x.Bars
+	}
+	return nil
 }
 
 // The sum of a relay's fresh reports. The first on a connection has everything, and later ones what has changed.
@@ -2353,7 +2372,10 @@ type Catalogue struct {
 	// See Snapshot.history. A catalogue says nothing about the builds of another history.
 	History string `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
 	// By service: the hosts that may fetch its builds. A service that is not here is for every host.
-	Hosts         map[string]*Selector `protobuf:"bytes,600,rep,name=hosts,proto3" json:"hosts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Hosts map[string]*Selector `protobuf:"bytes,600,rep,name=hosts,proto3" json:"hosts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The builds that some store keeps for a service which the controllers have forgotten. Every store is to have a copy, for as long as it
+	// keeps any forgotten build.
+	Forgotten     []*CatalogueEntry `protobuf:"bytes,12100,rep,name=forgotten,proto3" json:"forgotten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2416,6 +2438,75 @@ func (x *Catalogue) GetHosts() map[string]*Selector {
 	return nil
 }
 
+func (x *Catalogue) GetForgotten() []*CatalogueEntry {
+	if x != nil {
+		return x.Forgotten
+	}
+	return nil
+}
+
+type ServiceBars struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// As in Goal.recent_bars.
+	Digests []byte `protobuf:"bytes,2,opt,name=digests,proto3" json:"digests,omitempty"`
+	// See Snapshot.history.
+	History       string `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServiceBars) Reset() {
+	*x = ServiceBars{}
+	mi := &file_link_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServiceBars) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServiceBars) ProtoMessage() {}
+
+func (x *ServiceBars) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServiceBars.ProtoReflect.Descriptor instead.
+func (*ServiceBars) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ServiceBars) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *ServiceBars) GetDigests() []byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *ServiceBars) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
+}
+
 type CatalogueEntry struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
@@ -2432,7 +2523,7 @@ type CatalogueEntry struct {
 
 func (x *CatalogueEntry) Reset() {
 	*x = CatalogueEntry{}
-	mi := &file_link_proto_msgTypes[28]
+	mi := &file_link_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2535,7 @@ func (x *CatalogueEntry) String() string {
 func (*CatalogueEntry) ProtoMessage() {}
 
 func (x *CatalogueEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[28]
+	mi := &file_link_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2548,7 @@ func (x *CatalogueEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogueEntry.ProtoReflect.Descriptor instead.
 func (*CatalogueEntry) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{28}
+	return file_link_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CatalogueEntry) GetService() string {
@@ -2512,14 +2603,16 @@ type Inventory struct {
 	// The builds that publishers are uploading to the store.
 	Receiving []string `protobuf:"bytes,860,rep,name=receiving,proto3" json:"receiving,omitempty"`
 	// Its disk has no room for several more of the largest build, so services should give up those that they can do without.
-	ShortOfRoom   bool `protobuf:"varint,8800,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
+	ShortOfRoom bool `protobuf:"varint,8800,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
+	// The bars that the store was last sent in another history.
+	ForgottenBars []*ServiceBars `protobuf:"bytes,12100,rep,name=forgotten_bars,json=forgottenBars,proto3" json:"forgotten_bars,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_link_proto_msgTypes[29]
+	mi := &file_link_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2624,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[29]
+	mi := &file_link_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2637,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{29}
+	return file_link_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Inventory) GetBuilds() []string {
@@ -2601,6 +2694,13 @@ func (x *Inventory) GetShortOfRoom() bool {
 		return x.ShortOfRoom
 	}
 	return false
+}
+
+func (x *Inventory) GetForgottenBars() []*ServiceBars {
+	if x != nil {
+		return x.ForgottenBars
+	}
+	return nil
 }
 
 var File_link_proto protoreflect.FileDescriptor
@@ -2763,7 +2863,7 @@ const file_link_proto_rawDesc = "" +
 	"memberList\x12\x1a\n" +
 	"\bmoved_to\x18\xce\x04 \x01(\tR\amovedTo\x12\x1c\n" +
 	"\tby_detour\x18\xcf\x04 \x01(\bR\bbyDetour\x123\n" +
-	"\x15keeps_catalogue_hosts\x18\xb0\t \x01(\bR\x13keepsCatalogueHosts\"\xb0\x06\n" +
+	"\x15keeps_catalogue_hosts\x18\xb0\t \x01(\bR\x13keepsCatalogueHosts\"\x94\a\n" +
 	"\n" +
 	"FromLeader\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x125\n" +
@@ -2784,7 +2884,9 @@ const file_link_proto_rawDesc = "" +
 	"\tcatalogue\x18\t \x01(\v2\x17.fleetwave.v1.CatalogueR\tcatalogue\x12M\n" +
 	"\fpacked_racks\x18\xb1\t \x03(\v2).fleetwave.v1.FromLeader.PackedRacksEntryR\vpackedRacks\x129\n" +
 	"\x18takes_partial_aggregates\x18\xb0\t \x01(\bR\x16takesPartialAggregates\x128\n" +
-	"\x18catalogue_has_same_hosts\x18\xb2\t \x01(\bR\x15catalogueHasSameHosts\x1a>\n" +
+	"\x18catalogue_has_same_hosts\x18\xb2\t \x01(\bR\x15catalogueHasSameHosts\x122\n" +
+	"\x15catalogue_may_be_lost\x18\xc4^ \x01(\bR\x12catalogueMayBeLost\x12.\n" +
+	"\x04bars\x18\xc5^ \x03(\v2\x19.fleetwave.v1.ServiceBarsR\x04bars\x1a>\n" +
 	"\x10PackedRacksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\x0f\n" +
@@ -2842,22 +2944,27 @@ const file_link_proto_rawDesc = "" +
 	"ProofBatch\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\rR\x05hosts\x12\x12\n" +
-	"\x04macs\x18\x03 \x03(\fR\x04macs\"\x82\x02\n" +
+	"\x04macs\x18\x03 \x03(\fR\x04macs\"\xbf\x02\n" +
 	"\tCatalogue\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +
 	"\x06builds\x18\x02 \x03(\v2\x1c.fleetwave.v1.CatalogueEntryR\x06builds\x12\x18\n" +
 	"\ahistory\x18\x03 \x01(\tR\ahistory\x129\n" +
-	"\x05hosts\x18\xd8\x04 \x03(\v2\".fleetwave.v1.Catalogue.HostsEntryR\x05hosts\x1aP\n" +
+	"\x05hosts\x18\xd8\x04 \x03(\v2\".fleetwave.v1.Catalogue.HostsEntryR\x05hosts\x12;\n" +
+	"\tforgotten\x18\xc4^ \x03(\v2\x1c.fleetwave.v1.CatalogueEntryR\tforgotten\x1aP\n" +
 	"\n" +
 	"HostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.fleetwave.v1.SelectorR\x05value:\x028\x01\"\x9b\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.fleetwave.v1.SelectorR\x05value:\x028\x01\"[\n" +
+	"\vServiceBars\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
+	"\adigests\x18\x02 \x01(\fR\adigests\x12\x18\n" +
+	"\ahistory\x18\x03 \x01(\tR\ahistory\"\x9b\x01\n" +
 	"\x0eCatalogueEntry\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12)\n" +
 	"\x05stage\x18\x02 \x01(\v2\x13.fleetwave.v1.StageR\x05stage\x12\x1c\n" +
 	"\tcontender\x18\x03 \x01(\bR\tcontender\x12\x12\n" +
 	"\x04base\x18\x04 \x01(\bR\x04base\x12\x12\n" +
-	"\x04held\x18\x05 \x01(\bR\x04held\"\x8a\x02\n" +
+	"\x04held\x18\x05 \x01(\bR\x04held\"\xcd\x02\n" +
 	"\tInventory\x12\x16\n" +
 	"\x06builds\x18\x01 \x03(\tR\x06builds\x121\n" +
 	"\tforgotten\x18\x02 \x03(\v2\x13.fleetwave.v1.BuildR\tforgotten\x12\x1c\n" +
@@ -2868,7 +2975,8 @@ const file_link_proto_rawDesc = "" +
 	"incomplete\x12\x16\n" +
 	"\x06behind\x18\x06 \x01(\rR\x06behind\x12\x1d\n" +
 	"\treceiving\x18\xdc\x06 \x03(\tR\treceiving\x12#\n" +
-	"\rshort_of_room\x18\xe0D \x01(\bR\vshortOfRoomB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\rshort_of_room\x18\xe0D \x01(\bR\vshortOfRoom\x12A\n" +
+	"\x0eforgotten_bars\x18\xc4^ \x03(\v2\x19.fleetwave.v1.ServiceBarsR\rforgottenBarsB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_link_proto_rawDescOnce sync.Once
@@ -2883,7 +2991,7 @@ func file_link_proto_rawDescGZIP() []byte {
 }
 
 var file_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_link_proto_goTypes = []any{
 	(Fact_Kind)(0),          // 0: fleetwave.v1.Fact.Kind
 	(*HostToRelay)(nil),     // 1: fleetwave.v1.HostToRelay
@@ -2914,39 +3022,40 @@ var file_link_proto_goTypes = []any{
 	(*GrantReply)(nil),      // 26: fleetwave.v1.GrantReply
 	(*ProofBatch)(nil),      // 27: fleetwave.v1.ProofBatch
 	(*Catalogue)(nil),       // 28: fleetwave.v1.Catalogue
-	(*CatalogueEntry)(nil),  // 29: fleetwave.v1.CatalogueEntry
-	(*Inventory)(nil),       // 30: fleetwave.v1.Inventory
-	nil,                     // 31: fleetwave.v1.FromLeader.PackedRacksEntry
-	nil,                     // 32: fleetwave.v1.Aggregate.TroublesEntry
-	nil,                     // 33: fleetwave.v1.Catalogue.HostsEntry
-	(*HostEvent)(nil),       // 34: fleetwave.v1.HostEvent
-	(*RequestCounts)(nil),   // 35: fleetwave.v1.RequestCounts
-	(*Signed)(nil),          // 36: fleetwave.v1.Signed
-	(*Neighbourhood)(nil),   // 37: fleetwave.v1.Neighbourhood
-	(*Flow)(nil),            // 38: fleetwave.v1.Flow
-	(*Node)(nil),            // 39: fleetwave.v1.Node
-	(*ServiceStatus)(nil),   // 40: fleetwave.v1.ServiceStatus
-	(*Stage)(nil),           // 41: fleetwave.v1.Stage
-	(*Build)(nil),           // 42: fleetwave.v1.Build
-	(*Selector)(nil),        // 43: fleetwave.v1.Selector
+	(*ServiceBars)(nil),     // 29: fleetwave.v1.ServiceBars
+	(*CatalogueEntry)(nil),  // 30: fleetwave.v1.CatalogueEntry
+	(*Inventory)(nil),       // 31: fleetwave.v1.Inventory
+	nil,                     // 32: fleetwave.v1.FromLeader.PackedRacksEntry
+	nil,                     // 33: fleetwave.v1.Aggregate.TroublesEntry
+	nil,                     // 34: fleetwave.v1.Catalogue.HostsEntry
+	(*HostEvent)(nil),       // 35: fleetwave.v1.HostEvent
+	(*RequestCounts)(nil),   // 36: fleetwave.v1.RequestCounts
+	(*Signed)(nil),          // 37: fleetwave.v1.Signed
+	(*Neighbourhood)(nil),   // 38: fleetwave.v1.Neighbourhood
+	(*Flow)(nil),            // 39: fleetwave.v1.Flow
+	(*Node)(nil),            // 40: fleetwave.v1.Node
+	(*ServiceStatus)(nil),   // 41: fleetwave.v1.ServiceStatus
+	(*Stage)(nil),           // 42: fleetwave.v1.Stage
+	(*Build)(nil),           // 43: fleetwave.v1.Build
+	(*Selector)(nil),        // 44: fleetwave.v1.Selector
 }
 var file_link_proto_depIdxs = []int32{
 	4,  // 0: fleetwave.v1.HostToRelay.report:type_name -> fleetwave.v1.Report
 	7,  // 1: fleetwave.v1.HostToRelay.ask:type_name -> fleetwave.v1.Ask
 	15, // 2: fleetwave.v1.HostToRelay.proof:type_name -> fleetwave.v1.Proof
 	2,  // 3: fleetwave.v1.HostToRelay.traffic:type_name -> fleetwave.v1.HostTraffic
-	34, // 4: fleetwave.v1.HostToRelay.events:type_name -> fleetwave.v1.HostEvent
-	35, // 5: fleetwave.v1.HostTraffic.total:type_name -> fleetwave.v1.RequestCounts
-	35, // 6: fleetwave.v1.HostTraffic.past:type_name -> fleetwave.v1.RequestCounts
-	36, // 7: fleetwave.v1.RelayToHost.member_list:type_name -> fleetwave.v1.Signed
-	36, // 8: fleetwave.v1.RelayToHost.goals:type_name -> fleetwave.v1.Signed
-	37, // 9: fleetwave.v1.RelayToHost.neighbourhoods:type_name -> fleetwave.v1.Neighbourhood
+	35, // 4: fleetwave.v1.HostToRelay.events:type_name -> fleetwave.v1.HostEvent
+	36, // 5: fleetwave.v1.HostTraffic.total:type_name -> fleetwave.v1.RequestCounts
+	36, // 6: fleetwave.v1.HostTraffic.past:type_name -> fleetwave.v1.RequestCounts
+	37, // 7: fleetwave.v1.RelayToHost.member_list:type_name -> fleetwave.v1.Signed
+	37, // 8: fleetwave.v1.RelayToHost.goals:type_name -> fleetwave.v1.Signed
+	38, // 9: fleetwave.v1.RelayToHost.neighbourhoods:type_name -> fleetwave.v1.Neighbourhood
 	13, // 10: fleetwave.v1.RelayToHost.permit:type_name -> fleetwave.v1.Permit
 	14, // 11: fleetwave.v1.RelayToHost.challenge:type_name -> fleetwave.v1.Challenge
 	5,  // 12: fleetwave.v1.Report.services:type_name -> fleetwave.v1.ServiceReport
 	6,  // 13: fleetwave.v1.Report.facts:type_name -> fleetwave.v1.Fact
 	6,  // 14: fleetwave.v1.ServiceReport.facts:type_name -> fleetwave.v1.Fact
-	38, // 15: fleetwave.v1.ServiceReport.flows:type_name -> fleetwave.v1.Flow
+	39, // 15: fleetwave.v1.ServiceReport.flows:type_name -> fleetwave.v1.Flow
 	0,  // 16: fleetwave.v1.Fact.kind:type_name -> fleetwave.v1.Fact.Kind
 	8,  // 17: fleetwave.v1.Ask.activation:type_name -> fleetwave.v1.Activation
 	8,  // 18: fleetwave.v1.Ask.stand_in:type_name -> fleetwave.v1.Activation
@@ -2956,44 +3065,47 @@ var file_link_proto_depIdxs = []int32{
 	12, // 22: fleetwave.v1.Grant.out_of_turn:type_name -> fleetwave.v1.HostOfService
 	11, // 23: fleetwave.v1.Grant.starts_elsewhere:type_name -> fleetwave.v1.StartsElsewhere
 	10, // 24: fleetwave.v1.Grant.witnesses:type_name -> fleetwave.v1.Witnesses
-	36, // 25: fleetwave.v1.Permit.grant:type_name -> fleetwave.v1.Signed
+	37, // 25: fleetwave.v1.Permit.grant:type_name -> fleetwave.v1.Signed
 	17, // 26: fleetwave.v1.ToLeader.greeting:type_name -> fleetwave.v1.Greeting
 	19, // 27: fleetwave.v1.ToLeader.summary:type_name -> fleetwave.v1.Summary
 	25, // 28: fleetwave.v1.ToLeader.asks:type_name -> fleetwave.v1.AskBatch
 	27, // 29: fleetwave.v1.ToLeader.proofs:type_name -> fleetwave.v1.ProofBatch
-	30, // 30: fleetwave.v1.ToLeader.inventory:type_name -> fleetwave.v1.Inventory
-	36, // 31: fleetwave.v1.ToLeader.newer_goal:type_name -> fleetwave.v1.Signed
-	36, // 32: fleetwave.v1.Greeting.member_list:type_name -> fleetwave.v1.Signed
-	36, // 33: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
-	39, // 34: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
-	36, // 35: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
-	36, // 36: fleetwave.v1.FromLeader.dismissals:type_name -> fleetwave.v1.Signed
+	31, // 30: fleetwave.v1.ToLeader.inventory:type_name -> fleetwave.v1.Inventory
+	37, // 31: fleetwave.v1.ToLeader.newer_goal:type_name -> fleetwave.v1.Signed
+	37, // 32: fleetwave.v1.Greeting.member_list:type_name -> fleetwave.v1.Signed
+	37, // 33: fleetwave.v1.FromLeader.member_list:type_name -> fleetwave.v1.Signed
+	40, // 34: fleetwave.v1.FromLeader.directory:type_name -> fleetwave.v1.Node
+	37, // 35: fleetwave.v1.FromLeader.goals:type_name -> fleetwave.v1.Signed
+	37, // 36: fleetwave.v1.FromLeader.dismissals:type_name -> fleetwave.v1.Signed
 	26, // 37: fleetwave.v1.FromLeader.grants:type_name -> fleetwave.v1.GrantReply
 	14, // 38: fleetwave.v1.FromLeader.challenges:type_name -> fleetwave.v1.Challenge
-	40, // 39: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
+	41, // 39: fleetwave.v1.FromLeader.statuses:type_name -> fleetwave.v1.ServiceStatus
 	28, // 40: fleetwave.v1.FromLeader.catalogue:type_name -> fleetwave.v1.Catalogue
-	31, // 41: fleetwave.v1.FromLeader.packed_racks:type_name -> fleetwave.v1.FromLeader.PackedRacksEntry
-	23, // 42: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
-	20, // 43: fleetwave.v1.Summary.traffic:type_name -> fleetwave.v1.TrafficSums
-	21, // 44: fleetwave.v1.TrafficSums.sums:type_name -> fleetwave.v1.TrafficSum
-	22, // 45: fleetwave.v1.TrafficSum.candidate:type_name -> fleetwave.v1.TrafficArm
-	22, // 46: fleetwave.v1.TrafficSum.control:type_name -> fleetwave.v1.TrafficArm
-	24, // 47: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
-	32, // 48: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
-	38, // 49: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
-	6,  // 50: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
-	8,  // 51: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
-	36, // 52: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
-	29, // 53: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
-	33, // 54: fleetwave.v1.Catalogue.hosts:type_name -> fleetwave.v1.Catalogue.HostsEntry
-	41, // 55: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
-	42, // 56: fleetwave.v1.Inventory.forgotten:type_name -> fleetwave.v1.Build
-	43, // 57: fleetwave.v1.Catalogue.HostsEntry.value:type_name -> fleetwave.v1.Selector
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	32, // 41: fleetwave.v1.FromLeader.packed_racks:type_name -> fleetwave.v1.FromLeader.PackedRacksEntry
+	29, // 42: fleetwave.v1.FromLeader.bars:type_name -> fleetwave.v1.ServiceBars
+	23, // 43: fleetwave.v1.Summary.aggregates:type_name -> fleetwave.v1.Aggregate
+	20, // 44: fleetwave.v1.Summary.traffic:type_name -> fleetwave.v1.TrafficSums
+	21, // 45: fleetwave.v1.TrafficSums.sums:type_name -> fleetwave.v1.TrafficSum
+	22, // 46: fleetwave.v1.TrafficSum.candidate:type_name -> fleetwave.v1.TrafficArm
+	22, // 47: fleetwave.v1.TrafficSum.control:type_name -> fleetwave.v1.TrafficArm
+	24, // 48: fleetwave.v1.Aggregate.facts:type_name -> fleetwave.v1.FactSet
+	33, // 49: fleetwave.v1.Aggregate.troubles:type_name -> fleetwave.v1.Aggregate.TroublesEntry
+	39, // 50: fleetwave.v1.Aggregate.flows:type_name -> fleetwave.v1.Flow
+	6,  // 51: fleetwave.v1.FactSet.fact:type_name -> fleetwave.v1.Fact
+	8,  // 52: fleetwave.v1.AskBatch.wanted:type_name -> fleetwave.v1.Activation
+	37, // 53: fleetwave.v1.GrantReply.grant:type_name -> fleetwave.v1.Signed
+	30, // 54: fleetwave.v1.Catalogue.builds:type_name -> fleetwave.v1.CatalogueEntry
+	34, // 55: fleetwave.v1.Catalogue.hosts:type_name -> fleetwave.v1.Catalogue.HostsEntry
+	30, // 56: fleetwave.v1.Catalogue.forgotten:type_name -> fleetwave.v1.CatalogueEntry
+	42, // 57: fleetwave.v1.CatalogueEntry.stage:type_name -> fleetwave.v1.Stage
+	43, // 58: fleetwave.v1.Inventory.forgotten:type_name -> fleetwave.v1.Build
+	29, // 59: fleetwave.v1.Inventory.forgotten_bars:type_name -> fleetwave.v1.ServiceBars
+	44, // 60: fleetwave.v1.Catalogue.HostsEntry.value:type_name -> fleetwave.v1.Selector
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
@@ -3014,7 +3126,7 @@ func file_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

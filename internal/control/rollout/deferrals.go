@@ -113,6 +113,7 @@ func (d *deferrals) withholds(svc *state.Service, want *api.Activation) bool {
 
 func (d *deferrals) takeBack(svc *state.Service) turnChanges {
 	drained := fleet.Hosts(svc.DrainedHosts)
+	drained.AndNot(d.State.OffRecord(drained)) // A host that a restore has forgotten gets its order back with its record.
 	c := turnChanges{deferred: roaring.New(), undrained: roaring.AndNot(drained, d.State.OrderedToDrain())}
 	if fleet.IsDataService(svc.Spec.Run) && !drained.IsEmpty() {
 		c.undrained.Or(roaring.And(drained, d.withUndrainedReader(svc)))

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -223,5 +224,15 @@ func TestWhatRelaysSayOfALostServiceCountsOnceItIsBackOnRecord(t *testing.T) {
 	r.Must(&api.Command{Service: "web", Forgotten: true, Kind: &api.Command_ApplyService{ApplyService: spec}})
 	if found := r.leader.Reports.Hosts("web", api.Fact_KIND_HEALTHY, "release"); found.GetCardinality() != 3 {
 		t.Errorf("the healthy hosts are %v", found)
+	}
+}
+
+func TestTheLeaderLeavesADrainedHostAloneThatARestoreHasForgotten(t *testing.T) {
+	r := overruled(t, 1, "relay")
+	last, forgotten := proto.CloneOf(r.goal), fleet.EncodeHosts(roaring.BitmapOf(uint32(len(r.hosts))+1))
+	last.Epoch, last.Assignments = last.Epoch+1, []*api.Assignment{{Group: fleet.DrainedGroup, Hosts: forgotten}}
+	r.order(&api.Command{By: "ann", LastGoal: last, Kind: &api.Command_Keep{Keep: &api.KeepRequest{}}})
+	if r.runFor(time.Minute); r.Svc().DrainedHosts == nil {
+		t.Error("it has ended the drain, for lack of an order")
 	}
 }

@@ -87,10 +87,8 @@ func TestAgentsThatShareAnIdentityAreNamedAndRestartsAreNot(t *testing.T) {
 func TestAnAgentThatKnowsNoDataGetsNoPermitForAReaderAndProvesNothing(t *testing.T) {
 	for version, served := range map[string]bool{"0.4.0": false, "0.5.0": true} {
 		t.Run(version, func(t *testing.T) {
-			b, reader := newBench(t), goal("web", 1)
-			for _, r := range fleet.Releases(reader) {
-				r.Run = &api.Run{Command: []string{"./server"}, Reads: map[string]*api.Read{"flags": {}}}
-			}
+			b, release := newBench(t), &api.Release{Id: "new", Run: &api.Run{Reads: map[string]*api.Read{"flags": {}}}}
+			reader := sign(&api.Goal{Service: "web", Epoch: 1, Stable: release})
 			l, h := b.lead(1, reader), b.join(1, "us")
 			b.down(h)
 			b.must(b.FromHost(b.now, h, &api.HostToRelay{Report: &api.Report{
