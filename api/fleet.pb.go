@@ -1269,9 +1269,11 @@ type Node struct {
 	// The version of this record with which an operator last changed a host's labels, or zero. Certificates have it too.
 	LabelsVersion uint64 `protobuf:"varint,580,opt,name=labels_version,json=labelsVersion,proto3" json:"labels_version,omitempty"`
 	// Set while an operator wants the host's programs stopped.
-	Drain         *HostDrain `protobuf:"bytes,10500,opt,name=drain,proto3" json:"drain,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Drain *HostDrain `protobuf:"bytes,10500,opt,name=drain,proto3" json:"drain,omitempty"`
+	// The changes to its labels that have been ordered since a restore, if its certificate may have newer labels than its record had then.
+	LabelsSinceLoss *LabelChanges `protobuf:"bytes,12100,opt,name=labels_since_loss,json=labelsSinceLoss,proto3" json:"labels_since_loss,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -1454,6 +1456,13 @@ func (x *Node) GetLabelsVersion() uint64 {
 func (x *Node) GetDrain() *HostDrain {
 	if x != nil {
 		return x.Drain
+	}
+	return nil
+}
+
+func (x *Node) GetLabelsSinceLoss() *LabelChanges {
+	if x != nil {
+		return x.LabelsSinceLoss
 	}
 	return nil
 }
@@ -4151,6 +4160,8 @@ type Comparison struct {
 	PassIfMissing bool `protobuf:"varint,9,opt,name=pass_if_missing,json=passIfMissing,proto3" json:"pass_if_missing,omitempty"`
 	// How long a build still shows in the result after it has left the hosts. Absent unless the file says.
 	LooksBackMs *int64 `protobuf:"varint,580,opt,name=looks_back_ms,json=looksBackMs,proto3,oneof" json:"looks_back_ms,omitempty"`
+	// Version 0.4.0 has stored it, in which looks_back_ms only paused rollouts after a bad build. That holds until its file is applied again.
+	OnlyPauses bool `protobuf:"varint,581,opt,name=only_pauses,json=onlyPauses,proto3" json:"only_pauses,omitempty"`
 	// The name of the secret that is sent to Prometheus as a bearer token.
 	TokenSecret string `protobuf:"bytes,660,opt,name=token_secret,json=tokenSecret,proto3" json:"token_secret,omitempty"`
 	// Further headers of each query: their values, and the names of the secrets that are their values.
@@ -4260,6 +4271,13 @@ func (x *Comparison) GetLooksBackMs() int64 {
 	return 0
 }
 
+func (x *Comparison) GetOnlyPauses() bool {
+	if x != nil {
+		return x.OnlyPauses
+	}
+	return false
+}
+
 func (x *Comparison) GetTokenSecret() string {
 	if x != nil {
 		return x.TokenSecret
@@ -4312,7 +4330,9 @@ type Build struct {
 	// The latest few trees from which builders have made these bytes, oldest first.
 	Trees []*Tree `protobuf:"bytes,8600,rep,name=trees,proto3" json:"trees,omitempty"`
 	// Only in the answer of GetBuild.
-	Readiness     Build_Readiness `protobuf:"varint,8700,opt,name=readiness,proto3,enum=fleetwave.v1.Build_Readiness" json:"readiness,omitempty"`
+	Readiness Build_Readiness `protobuf:"varint,8700,opt,name=readiness,proto3,enum=fleetwave.v1.Build_Readiness" json:"readiness,omitempty"`
+	// A builder has made it for a tryout, from unmerged code.
+	ForTryout     bool `protobuf:"varint,12100,opt,name=for_tryout,json=forTryout,proto3" json:"for_tryout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4467,6 +4487,13 @@ func (x *Build) GetReadiness() Build_Readiness {
 		return x.Readiness
 	}
 	return Build_READINESS_UNSPECIFIED
+}
+
+func (x *Build) GetForTryout() bool {
+	if x != nil {
+		return x.ForTryout
+	}
+	return false
 }
 
 // A build and the way to run it. This is what a host activates.
@@ -7025,6 +7052,8 @@ type Commit struct {
 	// When the services before this one last ceased to keep its tree from the hosts.
 	LetThrough *Stamp  `protobuf:"bytes,10601,opt,name=let_through,json=letThrough,proto3" json:"let_through,omitempty"`
 	Waiver     *Waiver `protobuf:"bytes,10602,opt,name=waiver,proto3" json:"waiver,omitempty"`
+	// With run.once: if this is set, the commit runs only once a person has said so.
+	RunDoubt RunDoubt `protobuf:"varint,10603,opt,name=run_doubt,json=runDoubt,proto3,enum=fleetwave.v1.RunDoubt" json:"run_doubt,omitempty"`
 	// The ids, or their beginnings, that the Depends-On trailers of its message give.
 	DependsOn []string `protobuf:"bytes,523,rep,name=depends_on,json=dependsOn,proto3" json:"depends_on,omitempty"`
 	// It changes a file under source.in_order.
@@ -7392,6 +7421,13 @@ func (x *Commit) GetWaiver() *Waiver {
 		return x.Waiver
 	}
 	return nil
+}
+
+func (x *Commit) GetRunDoubt() RunDoubt {
+	if x != nil {
+		return x.RunDoubt
+	}
+	return RunDoubt_RUN_DOUBT_UNSPECIFIED
 }
 
 func (x *Commit) GetDependsOn() []string {
@@ -8252,6 +8288,60 @@ func (x *HoldOrder) GetAt() *Stamp {
 	return nil
 }
 
+type LabelChanges struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The labels_version that the host's record had before them.
+	OnVersion uint64 `protobuf:"varint,1,opt,name=on_version,json=onVersion,proto3" json:"on_version,omitempty"`
+	// The labels that they have set or removed.
+	Keys          []string `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LabelChanges) Reset() {
+	*x = LabelChanges{}
+	mi := &file_fleet_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LabelChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LabelChanges) ProtoMessage() {}
+
+func (x *LabelChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LabelChanges.ProtoReflect.Descriptor instead.
+func (*LabelChanges) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *LabelChanges) GetOnVersion() uint64 {
+	if x != nil {
+		return x.OnVersion
+	}
+	return 0
+}
+
+func (x *LabelChanges) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type Round_Side struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tree  *Tree                  `protobuf:"bytes,1,opt,name=tree,proto3" json:"tree,omitempty"`
@@ -8272,7 +8362,7 @@ type Round_Side struct {
 
 func (x *Round_Side) Reset() {
 	*x = Round_Side{}
-	mi := &file_fleet_proto_msgTypes[76]
+	mi := &file_fleet_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8284,7 +8374,7 @@ func (x *Round_Side) String() string {
 func (*Round_Side) ProtoMessage() {}
 
 func (x *Round_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[76]
+	mi := &file_fleet_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8375,7 +8465,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\tExclusion\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x124\n" +
-	"\x04ends\x18\x03 \x01(\x0e2 .fleetwave.v1.Node.ExclusionEndsR\x04ends\"\xce\a\n" +
+	"\x04ends\x18\x03 \x01(\x0e2 .fleetwave.v1.Node.ExclusionEndsR\x04ends\"\x97\b\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x16\n" +
@@ -8406,7 +8496,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\n" +
 	"key_serial\x18\x17 \x01(\x04R\tkeySerial\x12&\n" +
 	"\x0elabels_version\x18\xc4\x04 \x01(\x04R\rlabelsVersion\x12.\n" +
-	"\x05drain\x18\x84R \x01(\v2\x17.fleetwave.v1.HostDrainR\x05drain\x1a9\n" +
+	"\x05drain\x18\x84R \x01(\v2\x17.fleetwave.v1.HostDrainR\x05drain\x12G\n" +
+	"\x11labels_since_loss\x18\xc4^ \x01(\v2\x1a.fleetwave.v1.LabelChangesR\x0flabelsSinceLoss\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"o\n" +
@@ -8728,7 +8819,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\rRequestCounts\x12\x16\n" +
 	"\x06failed\x18\x01 \x01(\x04R\x06failed\x12\x1d\n" +
 	"\n" +
-	"by_latency\x18\x02 \x03(\x04R\tbyLatency\"\x9b\x05\n" +
+	"by_latency\x18\x02 \x03(\x04R\tbyLatency\"\xbd\x05\n" +
 	"\n" +
 	"Comparison\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
@@ -8743,7 +8834,9 @@ const file_fleet_proto_rawDesc = "" +
 	"\vinterval_ms\x18\b \x01(\x03R\n" +
 	"intervalMs\x12&\n" +
 	"\x0fpass_if_missing\x18\t \x01(\bR\rpassIfMissing\x12(\n" +
-	"\rlooks_back_ms\x18\xc4\x04 \x01(\x03H\x02R\vlooksBackMs\x88\x01\x01\x12\"\n" +
+	"\rlooks_back_ms\x18\xc4\x04 \x01(\x03H\x02R\vlooksBackMs\x88\x01\x01\x12 \n" +
+	"\vonly_pauses\x18\xc5\x04 \x01(\bR\n" +
+	"onlyPauses\x12\"\n" +
 	"\ftoken_secret\x18\x94\x05 \x01(\tR\vtokenSecret\x12@\n" +
 	"\aheaders\x18\x95\x05 \x03(\v2%.fleetwave.v1.Comparison.HeadersEntryR\aheaders\x12S\n" +
 	"\x0eheader_secrets\x18\x96\x05 \x03(\v2+.fleetwave.v1.Comparison.HeaderSecretsEntryR\rheaderSecrets\x1a:\n" +
@@ -8756,7 +8849,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04_maxB\f\n" +
 	"\n" +
 	"_max_ratioB\x10\n" +
-	"\x0e_looks_back_ms\"\xe5\x05\n" +
+	"\x0e_looks_back_ms\"\x85\x06\n" +
 	"\x05Build\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -8780,7 +8873,9 @@ const file_fleet_proto_rawDesc = "" +
 	"questioned\x12\x1a\n" +
 	"\bfor_ship\x18\x88@ \x01(\bR\aforShip\x12)\n" +
 	"\x05trees\x18\x98C \x03(\v2\x12.fleetwave.v1.TreeR\x05trees\x12<\n" +
-	"\treadiness\x18\xfcC \x01(\x0e2\x1d.fleetwave.v1.Build.ReadinessR\treadiness\"k\n" +
+	"\treadiness\x18\xfcC \x01(\x0e2\x1d.fleetwave.v1.Build.ReadinessR\treadiness\x12\x1e\n" +
+	"\n" +
+	"for_tryout\x18\xc4^ \x01(\bR\tforTryout\"k\n" +
 	"\tReadiness\x12\x19\n" +
 	"\x15READINESS_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13READINESS_NOT_READY\x10\x01\x12\x13\n" +
@@ -9058,7 +9153,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\rafter_control\x18\r \x01(\bB\x02\x18\x01R\fafterControl\x12&\n" +
 	"\x0econflicts_with\x18\x88\x04 \x03(\tR\rconflictsWith\x12\x19\n" +
 	"\aoverdue\x18\xd0A \x01(\bR\aoverdue\x12\x19\n" +
-	"\aunclear\x18\xb8b \x01(\bR\aunclear\"\xaf\x12\n" +
+	"\aunclear\x18\xb8b \x01(\bR\aunclear\"\xe5\x12\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
@@ -9107,7 +9202,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\aawaited\x18\xe8R \x01(\v2\x15.fleetwave.v1.AwaitedR\aawaited\x125\n" +
 	"\vlet_through\x18\xe9R \x01(\v2\x13.fleetwave.v1.StampR\n" +
 	"letThrough\x12-\n" +
-	"\x06waiver\x18\xeaR \x01(\v2\x14.fleetwave.v1.WaiverR\x06waiver\x12\x1e\n" +
+	"\x06waiver\x18\xeaR \x01(\v2\x14.fleetwave.v1.WaiverR\x06waiver\x124\n" +
+	"\trun_doubt\x18\xebR \x01(\x0e2\x16.fleetwave.v1.RunDoubtR\brunDoubt\x12\x1e\n" +
 	"\n" +
 	"depends_on\x18\x8b\x04 \x03(\tR\tdependsOn\x12\x1a\n" +
 	"\bin_order\x18\x8c\x04 \x01(\bR\ainOrder\x12\x1b\n" +
@@ -9241,7 +9337,11 @@ const file_fleet_proto_rawDesc = "" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x1d\n" +
 	"\tinherited\x18\xe8R \x01(\bR\tinherited\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12#\n" +
-	"\x02at\x18\x03 \x01(\v2\x13.fleetwave.v1.StampR\x02at*\xa2\x01\n" +
+	"\x02at\x18\x03 \x01(\v2\x13.fleetwave.v1.StampR\x02at\"A\n" +
+	"\fLabelChanges\x12\x1d\n" +
+	"\n" +
+	"on_version\x18\x01 \x01(\x04R\tonVersion\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\tR\x04keys*\xa2\x01\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fROLE_CONTROLLER\x10\x01\x12\x0e\n" +
@@ -9285,7 +9385,7 @@ func file_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 18)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),               // 0: fleetwave.v1.Role
 	(Outcome)(0),            // 1: fleetwave.v1.Outcome
@@ -9366,213 +9466,217 @@ var file_fleet_proto_goTypes = []any{
 	(*Round)(nil),           // 76: fleetwave.v1.Round
 	(*Hold)(nil),            // 77: fleetwave.v1.Hold
 	(*HoldOrder)(nil),       // 78: fleetwave.v1.HoldOrder
-	nil,                     // 79: fleetwave.v1.Node.LabelsEntry
-	nil,                     // 80: fleetwave.v1.Scope.ServicesEntry
-	nil,                     // 81: fleetwave.v1.Run.EnvEntry
-	nil,                     // 82: fleetwave.v1.Run.SecretsEntry
-	nil,                     // 83: fleetwave.v1.Run.ReadsEntry
-	nil,                     // 84: fleetwave.v1.Run.PortsEntry
-	nil,                     // 85: fleetwave.v1.Override.EnvEntry
-	nil,                     // 86: fleetwave.v1.Override.SecretsEntry
-	nil,                     // 87: fleetwave.v1.Health.HeadersEntry
-	nil,                     // 88: fleetwave.v1.Selector.LabelsEntry
-	nil,                     // 89: fleetwave.v1.Policy.MaxUnavailablePerEntry
-	nil,                     // 90: fleetwave.v1.Policy.MinHealthyEntry
-	nil,                     // 91: fleetwave.v1.Comparison.HeadersEntry
-	nil,                     // 92: fleetwave.v1.Comparison.HeaderSecretsEntry
-	nil,                     // 93: fleetwave.v1.Goal.UnchangedSinceEntry
-	(*Round_Side)(nil),      // 94: fleetwave.v1.Round.Side
-	(*HostDrain)(nil),       // 95: fleetwave.v1.HostDrain
-	(*Family)(nil),          // 96: fleetwave.v1.Family
-	(*TryPolicy)(nil),       // 97: fleetwave.v1.TryPolicy
-	(*Advertise)(nil),       // 98: fleetwave.v1.Advertise
-	(*SingleRun)(nil),       // 99: fleetwave.v1.SingleRun
-	(*Deferral)(nil),        // 100: fleetwave.v1.Deferral
-	(*AskedTurns)(nil),      // 101: fleetwave.v1.AskedTurns
-	(*Tryout)(nil),          // 102: fleetwave.v1.Tryout
-	(*Awaited)(nil),         // 103: fleetwave.v1.Awaited
-	(*Waiver)(nil),          // 104: fleetwave.v1.Waiver
-	(*CommitState)(nil),     // 105: fleetwave.v1.CommitState
-	(*Read)(nil),            // 106: fleetwave.v1.Read
+	(*LabelChanges)(nil),    // 79: fleetwave.v1.LabelChanges
+	nil,                     // 80: fleetwave.v1.Node.LabelsEntry
+	nil,                     // 81: fleetwave.v1.Scope.ServicesEntry
+	nil,                     // 82: fleetwave.v1.Run.EnvEntry
+	nil,                     // 83: fleetwave.v1.Run.SecretsEntry
+	nil,                     // 84: fleetwave.v1.Run.ReadsEntry
+	nil,                     // 85: fleetwave.v1.Run.PortsEntry
+	nil,                     // 86: fleetwave.v1.Override.EnvEntry
+	nil,                     // 87: fleetwave.v1.Override.SecretsEntry
+	nil,                     // 88: fleetwave.v1.Health.HeadersEntry
+	nil,                     // 89: fleetwave.v1.Selector.LabelsEntry
+	nil,                     // 90: fleetwave.v1.Policy.MaxUnavailablePerEntry
+	nil,                     // 91: fleetwave.v1.Policy.MinHealthyEntry
+	nil,                     // 92: fleetwave.v1.Comparison.HeadersEntry
+	nil,                     // 93: fleetwave.v1.Comparison.HeaderSecretsEntry
+	nil,                     // 94: fleetwave.v1.Goal.UnchangedSinceEntry
+	(*Round_Side)(nil),      // 95: fleetwave.v1.Round.Side
+	(*HostDrain)(nil),       // 96: fleetwave.v1.HostDrain
+	(*Family)(nil),          // 97: fleetwave.v1.Family
+	(*TryPolicy)(nil),       // 98: fleetwave.v1.TryPolicy
+	(*Advertise)(nil),       // 99: fleetwave.v1.Advertise
+	(*SingleRun)(nil),       // 100: fleetwave.v1.SingleRun
+	(*Deferral)(nil),        // 101: fleetwave.v1.Deferral
+	(*AskedTurns)(nil),      // 102: fleetwave.v1.AskedTurns
+	(*Tryout)(nil),          // 103: fleetwave.v1.Tryout
+	(*Awaited)(nil),         // 104: fleetwave.v1.Awaited
+	(*Waiver)(nil),          // 105: fleetwave.v1.Waiver
+	(RunDoubt)(0),           // 106: fleetwave.v1.RunDoubt
+	(*CommitState)(nil),     // 107: fleetwave.v1.CommitState
+	(*Read)(nil),            // 108: fleetwave.v1.Read
 }
 var file_fleet_proto_depIdxs = []int32{
 	3,   // 0: fleetwave.v1.Exclusion.ends:type_name -> fleetwave.v1.Node.ExclusionEnds
 	0,   // 1: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	79,  // 2: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	80,  // 2: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
 	3,   // 3: fleetwave.v1.Node.exclusion_ends:type_name -> fleetwave.v1.Node.ExclusionEnds
 	20,  // 4: fleetwave.v1.Node.exclusions:type_name -> fleetwave.v1.Exclusion
 	22,  // 5: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
 	23,  // 6: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
-	95,  // 7: fleetwave.v1.Node.drain:type_name -> fleetwave.v1.HostDrain
-	0,   // 8: fleetwave.v1.Scope.everywhere:type_name -> fleetwave.v1.Role
-	80,  // 9: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
-	21,  // 10: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
-	28,  // 11: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
-	26,  // 12: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
-	21,  // 13: fleetwave.v1.MemberList.admins:type_name -> fleetwave.v1.Node
-	25,  // 14: fleetwave.v1.MemberList.forgotten_serials:type_name -> fleetwave.v1.SerialRange
-	19,  // 15: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
-	27,  // 16: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
-	29,  // 17: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
-	33,  // 18: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
-	35,  // 19: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
-	41,  // 20: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
-	43,  // 21: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
-	96,  // 22: fleetwave.v1.Service.family:type_name -> fleetwave.v1.Family
-	31,  // 23: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
-	97,  // 24: fleetwave.v1.Service.try:type_name -> fleetwave.v1.TryPolicy
-	41,  // 25: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
-	32,  // 26: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
-	4,   // 27: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
-	34,  // 28: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
-	5,   // 29: fleetwave.v1.Source.submodules:type_name -> fleetwave.v1.Source.External
-	5,   // 30: fleetwave.v1.Source.lfs:type_name -> fleetwave.v1.Source.External
-	81,  // 31: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
-	82,  // 32: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
-	38,  // 33: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
-	6,   // 34: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
-	40,  // 35: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
-	7,   // 36: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
-	37,  // 37: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
-	8,   // 38: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
-	83,  // 39: fleetwave.v1.Run.reads:type_name -> fleetwave.v1.Run.ReadsEntry
-	84,  // 40: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
-	9,   // 41: fleetwave.v1.Run.home:type_name -> fleetwave.v1.Run.Home
-	98,  // 42: fleetwave.v1.Run.advertise:type_name -> fleetwave.v1.Advertise
-	41,  // 43: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
-	85,  // 44: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
-	86,  // 45: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
-	87,  // 46: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
-	88,  // 47: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
-	51,  // 48: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
-	49,  // 49: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	47,  // 50: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
-	44,  // 51: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
-	44,  // 52: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
-	45,  // 53: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
-	46,  // 54: fleetwave.v1.Policy.ignore_slow:type_name -> fleetwave.v1.IgnoreSlow
-	89,  // 55: fleetwave.v1.Policy.max_unavailable_per:type_name -> fleetwave.v1.Policy.MaxUnavailablePerEntry
-	90,  // 56: fleetwave.v1.Policy.min_healthy:type_name -> fleetwave.v1.Policy.MinHealthyEntry
-	44,  // 57: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
-	44,  // 58: fleetwave.v1.IgnoreSlow.max:type_name -> fleetwave.v1.Amount
-	41,  // 59: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
-	44,  // 60: fleetwave.v1.Canaries.share:type_name -> fleetwave.v1.Amount
-	19,  // 61: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
-	19,  // 62: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
-	19,  // 63: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
-	10,  // 64: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	91,  // 65: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
-	92,  // 66: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
-	19,  // 67: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
-	19,  // 68: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
-	19,  // 69: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
-	19,  // 70: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
-	73,  // 71: fleetwave.v1.Build.trees:type_name -> fleetwave.v1.Tree
-	11,  // 72: fleetwave.v1.Build.readiness:type_name -> fleetwave.v1.Build.Readiness
-	35,  // 73: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	12,  // 74: fleetwave.v1.Stage.priority:type_name -> fleetwave.v1.Stage.Priority
-	99,  // 75: fleetwave.v1.Goal.single_run:type_name -> fleetwave.v1.SingleRun
-	41,  // 76: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	57,  // 77: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	53,  // 78: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	53,  // 79: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	93,  // 80: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	54,  // 81: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	35,  // 82: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
-	49,  // 83: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	56,  // 84: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
-	43,  // 85: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
-	100, // 86: fleetwave.v1.Goal.deferral:type_name -> fleetwave.v1.Deferral
-	101, // 87: fleetwave.v1.Goal.asked_turns:type_name -> fleetwave.v1.AskedTurns
-	53,  // 88: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	53,  // 89: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	54,  // 90: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	58,  // 91: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	53,  // 92: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	53,  // 93: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	53,  // 94: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	53,  // 95: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	43,  // 96: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	19,  // 97: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	62,  // 98: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	63,  // 99: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	68,  // 100: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	61,  // 101: fleetwave.v1.Rollout.host_notes:type_name -> fleetwave.v1.HostNotes
-	19,  // 102: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	19,  // 103: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,   // 104: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,   // 105: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	19,  // 106: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	19,  // 107: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	67,  // 108: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	13,  // 109: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
-	19,  // 110: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
-	19,  // 111: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
-	60,  // 112: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	48,  // 113: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	72,  // 114: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	72,  // 115: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	64,  // 116: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
-	66,  // 117: fleetwave.v1.Notification.pin:type_name -> fleetwave.v1.PinStatus
-	102, // 118: fleetwave.v1.Notification.tryout:type_name -> fleetwave.v1.Tryout
-	19,  // 119: fleetwave.v1.PinStatus.since:type_name -> fleetwave.v1.Stamp
-	19,  // 120: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	19,  // 121: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	19,  // 122: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	70,  // 123: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
-	14,  // 124: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
-	19,  // 125: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
-	19,  // 126: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	19,  // 127: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	19,  // 128: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	69,  // 129: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	71,  // 130: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
-	72,  // 131: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	19,  // 132: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	48,  // 133: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	74,  // 134: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
-	77,  // 135: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
-	78,  // 136: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
-	103, // 137: fleetwave.v1.Commit.awaited:type_name -> fleetwave.v1.Awaited
-	19,  // 138: fleetwave.v1.Commit.let_through:type_name -> fleetwave.v1.Stamp
-	104, // 139: fleetwave.v1.Commit.waiver:type_name -> fleetwave.v1.Waiver
-	71,  // 140: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
-	19,  // 141: fleetwave.v1.Commit.probe_excused:type_name -> fleetwave.v1.Stamp
-	105, // 142: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
-	19,  // 143: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
-	19,  // 144: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
-	19,  // 145: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
-	76,  // 146: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
-	76,  // 147: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
-	76,  // 148: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
-	75,  // 149: fleetwave.v1.Trial.hearing:type_name -> fleetwave.v1.Hearing
-	76,  // 150: fleetwave.v1.Hearing.open:type_name -> fleetwave.v1.Round
-	76,  // 151: fleetwave.v1.Hearing.lost:type_name -> fleetwave.v1.Round
-	19,  // 152: fleetwave.v1.Hearing.last_setback:type_name -> fleetwave.v1.Stamp
-	94,  // 153: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
-	94,  // 154: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
-	19,  // 155: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
-	19,  // 156: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
-	19,  // 157: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
-	15,  // 158: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
-	94,  // 159: fleetwave.v1.Round.repeat:type_name -> fleetwave.v1.Round.Side
-	16,  // 160: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
-	17,  // 161: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
-	19,  // 162: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
-	0,   // 163: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	39,  // 164: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	106, // 165: fleetwave.v1.Run.ReadsEntry.value:type_name -> fleetwave.v1.Read
-	36,  // 166: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	39,  // 167: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	42,  // 168: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	44,  // 169: fleetwave.v1.Policy.MaxUnavailablePerEntry.value:type_name -> fleetwave.v1.Amount
-	73,  // 170: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
-	10,  // 171: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	172, // [172:172] is the sub-list for method output_type
-	172, // [172:172] is the sub-list for method input_type
-	172, // [172:172] is the sub-list for extension type_name
-	172, // [172:172] is the sub-list for extension extendee
-	0,   // [0:172] is the sub-list for field type_name
+	96,  // 7: fleetwave.v1.Node.drain:type_name -> fleetwave.v1.HostDrain
+	79,  // 8: fleetwave.v1.Node.labels_since_loss:type_name -> fleetwave.v1.LabelChanges
+	0,   // 9: fleetwave.v1.Scope.everywhere:type_name -> fleetwave.v1.Role
+	81,  // 10: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
+	21,  // 11: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
+	28,  // 12: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
+	26,  // 13: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
+	21,  // 14: fleetwave.v1.MemberList.admins:type_name -> fleetwave.v1.Node
+	25,  // 15: fleetwave.v1.MemberList.forgotten_serials:type_name -> fleetwave.v1.SerialRange
+	19,  // 16: fleetwave.v1.Keys.rotated:type_name -> fleetwave.v1.Stamp
+	27,  // 17: fleetwave.v1.Keys.envelopes:type_name -> fleetwave.v1.Envelope
+	29,  // 18: fleetwave.v1.Limits.wan_overrides:type_name -> fleetwave.v1.WanLimit
+	33,  // 19: fleetwave.v1.Service.source:type_name -> fleetwave.v1.Source
+	35,  // 20: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
+	41,  // 21: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
+	43,  // 22: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
+	97,  // 23: fleetwave.v1.Service.family:type_name -> fleetwave.v1.Family
+	31,  // 24: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
+	98,  // 25: fleetwave.v1.Service.try:type_name -> fleetwave.v1.TryPolicy
+	41,  // 26: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
+	32,  // 27: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
+	4,   // 28: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
+	34,  // 29: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
+	5,   // 30: fleetwave.v1.Source.submodules:type_name -> fleetwave.v1.Source.External
+	5,   // 31: fleetwave.v1.Source.lfs:type_name -> fleetwave.v1.Source.External
+	82,  // 32: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	83,  // 33: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
+	38,  // 34: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
+	6,   // 35: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
+	40,  // 36: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
+	7,   // 37: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
+	37,  // 38: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
+	8,   // 39: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
+	84,  // 40: fleetwave.v1.Run.reads:type_name -> fleetwave.v1.Run.ReadsEntry
+	85,  // 41: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
+	9,   // 42: fleetwave.v1.Run.home:type_name -> fleetwave.v1.Run.Home
+	99,  // 43: fleetwave.v1.Run.advertise:type_name -> fleetwave.v1.Advertise
+	41,  // 44: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
+	86,  // 45: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
+	87,  // 46: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
+	88,  // 47: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
+	89,  // 48: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	51,  // 49: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
+	49,  // 50: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	47,  // 51: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
+	44,  // 52: fleetwave.v1.Policy.max_unavailable:type_name -> fleetwave.v1.Amount
+	44,  // 53: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
+	45,  // 54: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
+	46,  // 55: fleetwave.v1.Policy.ignore_slow:type_name -> fleetwave.v1.IgnoreSlow
+	90,  // 56: fleetwave.v1.Policy.max_unavailable_per:type_name -> fleetwave.v1.Policy.MaxUnavailablePerEntry
+	91,  // 57: fleetwave.v1.Policy.min_healthy:type_name -> fleetwave.v1.Policy.MinHealthyEntry
+	44,  // 58: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
+	44,  // 59: fleetwave.v1.IgnoreSlow.max:type_name -> fleetwave.v1.Amount
+	41,  // 60: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
+	44,  // 61: fleetwave.v1.Canaries.share:type_name -> fleetwave.v1.Amount
+	19,  // 62: fleetwave.v1.CanaryRun.started:type_name -> fleetwave.v1.Stamp
+	19,  // 63: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
+	19,  // 64: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
+	10,  // 65: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
+	92,  // 66: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
+	93,  // 67: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
+	19,  // 68: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
+	19,  // 69: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
+	19,  // 70: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
+	19,  // 71: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
+	73,  // 72: fleetwave.v1.Build.trees:type_name -> fleetwave.v1.Tree
+	11,  // 73: fleetwave.v1.Build.readiness:type_name -> fleetwave.v1.Build.Readiness
+	35,  // 74: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
+	12,  // 75: fleetwave.v1.Stage.priority:type_name -> fleetwave.v1.Stage.Priority
+	100, // 76: fleetwave.v1.Goal.single_run:type_name -> fleetwave.v1.SingleRun
+	41,  // 77: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	57,  // 78: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	53,  // 79: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	53,  // 80: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	94,  // 81: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	54,  // 82: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	35,  // 83: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
+	49,  // 84: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	56,  // 85: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
+	43,  // 86: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
+	101, // 87: fleetwave.v1.Goal.deferral:type_name -> fleetwave.v1.Deferral
+	102, // 88: fleetwave.v1.Goal.asked_turns:type_name -> fleetwave.v1.AskedTurns
+	53,  // 89: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	53,  // 90: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	54,  // 91: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	58,  // 92: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	53,  // 93: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	53,  // 94: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	53,  // 95: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	53,  // 96: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	43,  // 97: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	19,  // 98: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	62,  // 99: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	63,  // 100: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	68,  // 101: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	61,  // 102: fleetwave.v1.Rollout.host_notes:type_name -> fleetwave.v1.HostNotes
+	19,  // 103: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	19,  // 104: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,   // 105: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,   // 106: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	19,  // 107: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	19,  // 108: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	67,  // 109: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	13,  // 110: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
+	19,  // 111: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
+	19,  // 112: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
+	60,  // 113: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	48,  // 114: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	72,  // 115: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	72,  // 116: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	64,  // 117: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
+	66,  // 118: fleetwave.v1.Notification.pin:type_name -> fleetwave.v1.PinStatus
+	103, // 119: fleetwave.v1.Notification.tryout:type_name -> fleetwave.v1.Tryout
+	19,  // 120: fleetwave.v1.PinStatus.since:type_name -> fleetwave.v1.Stamp
+	19,  // 121: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	19,  // 122: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	19,  // 123: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	70,  // 124: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
+	14,  // 125: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
+	19,  // 126: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	19,  // 127: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	19,  // 128: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	19,  // 129: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	69,  // 130: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	71,  // 131: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	72,  // 132: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	19,  // 133: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	48,  // 134: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	74,  // 135: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
+	77,  // 136: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
+	78,  // 137: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
+	104, // 138: fleetwave.v1.Commit.awaited:type_name -> fleetwave.v1.Awaited
+	19,  // 139: fleetwave.v1.Commit.let_through:type_name -> fleetwave.v1.Stamp
+	105, // 140: fleetwave.v1.Commit.waiver:type_name -> fleetwave.v1.Waiver
+	106, // 141: fleetwave.v1.Commit.run_doubt:type_name -> fleetwave.v1.RunDoubt
+	71,  // 142: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
+	19,  // 143: fleetwave.v1.Commit.probe_excused:type_name -> fleetwave.v1.Stamp
+	107, // 144: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
+	19,  // 145: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
+	19,  // 146: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
+	19,  // 147: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
+	76,  // 148: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
+	76,  // 149: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
+	76,  // 150: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
+	75,  // 151: fleetwave.v1.Trial.hearing:type_name -> fleetwave.v1.Hearing
+	76,  // 152: fleetwave.v1.Hearing.open:type_name -> fleetwave.v1.Round
+	76,  // 153: fleetwave.v1.Hearing.lost:type_name -> fleetwave.v1.Round
+	19,  // 154: fleetwave.v1.Hearing.last_setback:type_name -> fleetwave.v1.Stamp
+	95,  // 155: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
+	95,  // 156: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
+	19,  // 157: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
+	19,  // 158: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
+	19,  // 159: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
+	15,  // 160: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
+	95,  // 161: fleetwave.v1.Round.repeat:type_name -> fleetwave.v1.Round.Side
+	16,  // 162: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
+	17,  // 163: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
+	19,  // 164: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
+	0,   // 165: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	39,  // 166: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	108, // 167: fleetwave.v1.Run.ReadsEntry.value:type_name -> fleetwave.v1.Read
+	36,  // 168: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	39,  // 169: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	42,  // 170: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	44,  // 171: fleetwave.v1.Policy.MaxUnavailablePerEntry.value:type_name -> fleetwave.v1.Amount
+	73,  // 172: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
+	10,  // 173: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	174, // [174:174] is the sub-list for method output_type
+	174, // [174:174] is the sub-list for method input_type
+	174, // [174:174] is the sub-list for extension type_name
+	174, // [174:174] is the sub-list for extension extendee
+	0,   // [0:174] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -9594,7 +9698,7 @@ func file_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
 			NumEnums:      18,
-			NumMessages:   77,
+			NumMessages:   78,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

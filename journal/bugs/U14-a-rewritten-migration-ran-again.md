@@ -1,0 +1,13 @@
+# U14: A rewritten migration ran again
+
+**Found by** a model that read the code and the manual.
+
+**How it showed.** The manual said that a force push which rewrites a migration runs it again, unless its bytes are the same.
+
+**Cause.** Runs were known by bytes and commit ids alone.
+
+**Fix.** Such a commit waits for `resolve`. See [No run in doubt](../no-run-in-doubt.md).
+
+**Cost.** One question after such a force push.
+
+**Test.** `TestARewrittenMigrationWaitsForAPerson`.
