@@ -2094,7 +2094,9 @@ type RegisterBuildRequest struct {
 	// Set by a builder: what the build was made from.
 	Tree *Tree `protobuf:"bytes,8600,opt,name=tree,proto3" json:"tree,omitempty"`
 	// The caller has given up uploading the build, and will order no rollout of it.
-	GivenUp       bool `protobuf:"varint,8200,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	GivenUp bool `protobuf:"varint,8200,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	// Set by a builder: the build is for a tryout.
+	ForTryout     bool `protobuf:"varint,12100,opt,name=for_tryout,json=forTryout,proto3" json:"for_tryout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2200,6 +2202,13 @@ func (x *RegisterBuildRequest) GetGivenUp() bool {
 	return false
 }
 
+func (x *RegisterBuildRequest) GetForTryout() bool {
+	if x != nil {
+		return x.ForTryout
+	}
+	return false
+}
+
 type RegisterBuildResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A signed BuildSignature.
@@ -2277,7 +2286,9 @@ type BuildSignature struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Build string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
 	// The service that it was registered for. Version 0.1.0 did not say.
-	Service       string `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	Service string `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	// As in Build. Stores keep this through a restore.
+	ForTryout     bool `protobuf:"varint,3,opt,name=for_tryout,json=forTryout,proto3" json:"for_tryout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2324,6 +2335,13 @@ func (x *BuildSignature) GetService() string {
 		return x.Service
 	}
 	return ""
+}
+
+func (x *BuildSignature) GetForTryout() bool {
+	if x != nil {
+		return x.ForTryout
+	}
+	return false
 }
 
 type GetStoresToAvoidRequest struct {
@@ -10833,7 +10851,7 @@ const file_control_proto_rawDesc = "" +
 	"\x14ListServicesResponse\x12<\n" +
 	"\bservices\x18\x01 \x03(\v2 .fleetwave.v1.GetServiceResponseR\bservices\x12\x17\n" +
 	"\x06cursor\x18\xb0\t \x01(\tR\x06cursor\x12\"\n" +
-	"\fonly_changed\x18\xb1\t \x01(\bR\vonlyChanged\"\xa8\x02\n" +
+	"\fonly_changed\x18\xb1\t \x01(\bR\vonlyChanged\"\xc8\x02\n" +
 	"\x14RegisterBuildRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12\x1d\n" +
@@ -10845,15 +10863,19 @@ const file_control_proto_rawDesc = "" +
 	"\x05proof\x18\b \x01(\fR\x05proof\x12\x1e\n" +
 	"\bunproven\x18\t \x01(\bB\x02\x18\x01R\bunproven\x12'\n" +
 	"\x04tree\x18\x98C \x01(\v2\x12.fleetwave.v1.TreeR\x04tree\x12\x1a\n" +
-	"\bgiven_up\x18\x88@ \x01(\bR\agivenUp\"\xaf\x01\n" +
+	"\bgiven_up\x18\x88@ \x01(\bR\agivenUp\x12\x1e\n" +
+	"\n" +
+	"for_tryout\x18\xc4^ \x01(\bR\tforTryout\"\xaf\x01\n" +
 	"\x15RegisterBuildResponse\x12-\n" +
 	"\tsignature\x18\x01 \x01(\v2\x14.fleetwave.v1.SignedR\x04seal\x12*\n" +
 	"\x06stores\x18\x02 \x03(\v2\x12.fleetwave.v1.NodeR\x06stores\x12\x12\n" +
 	"\x04base\x18\x03 \x01(\tR\x04base\x12'\n" +
-	"\x0fstores_to_avoid\x18\xdc\x06 \x03(\tR\rstoresToAvoid\"@\n" +
+	"\x0fstores_to_avoid\x18\xdc\x06 \x03(\tR\rstoresToAvoid\"_\n" +
 	"\x0eBuildSignature\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x18\n" +
-	"\aservice\x18\x02 \x01(\tR\aservice\"\x19\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\x12\x1d\n" +
+	"\n" +
+	"for_tryout\x18\x03 \x01(\bR\tforTryout\"\x19\n" +
 	"\x17GetStoresToAvoidRequest\"2\n" +
 	"\x18GetStoresToAvoidResponse\x12\x16\n" +
 	"\x06stores\x18\x01 \x03(\tR\x06stores\"'\n" +

@@ -171,10 +171,19 @@ func (reg Editor) AdoptDrains(drained, back *roaring.Bitmap) {
 
 // ProlongDrains follows a loss. A lost order may have prolonged any drain, so each now lasts until a person ends it.
 func (reg Editor) ProlongDrains() {
-	timed := reg.ExpiredDrains(math.MaxInt64)
+	timed := roaring.New()
+	for number := range roaring.Values(reg.draining) {
+		Mark(timed, number, slices.ContainsFunc(reg.drainsOf(reg.Host(number)), func(d *api.HostDrain) bool { return d.UntilFleetMs != 0 }))
+	}
 	if timed.IsEmpty() {
 		return
 	}
-	reg.changeHosts(timed, func(n *api.Node) { n.Drain = &api.HostDrain{By: n.Drain.By, Reason: n.Drain.Reason} })
+	reg.changeHosts(timed, func(n *api.Node) {
+		drains := reg.drainsOf(n)
+		for i, d := range drains {
+			drains[i] = &api.HostDrain{By: d.By, Reason: d.Reason}
+		}
+		n.Drain = joinDrains(drains, n.Drain.Shared)
+	})
 	reg.Record(orders.ByTrain, "took the time limit off the drain of %s, since a lost order may have prolonged it", fleet.FirstNames(reg.HostNames(timed)))
 }
