@@ -39,3 +39,10 @@ A rollback to a release whose commit is forgotten is refused if later services w
 
 A builder can make a build again, and a team's CI cannot. Keeping every waiting published build was rejected for ordinary services: after a night's freeze, `publish` would have had to refuse the newest build, which is the one that ships.
 So only the builds that may have to ship by themselves are kept, under `run.once` and while an earlier service is awaited. Their limit counts older commits only, so the build that is needed next is always taken.
+
+## What the explorer found with the limits at three
+
+- The leader crashed when it handed out a tree that lacked a forgotten commit. A commit that was held for long, and then reverted, could go at once, while the trees that had shipped around it were still in the line. It now stays as long as they do.
+- The commits of a service's first release were forgotten in the command that made them live, since only the newest is the horizon itself. Those that came with the oldest release now stay too.
+
+On seeds 1 to 3 of the simulated day `rough`, the times from merge to success were the same to the second as before.

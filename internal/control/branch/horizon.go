@@ -2,9 +2,11 @@ package branch
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/judge"
 	"github.com/fleetwave/fleetwave/internal/control/rejection"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/lists"
@@ -84,6 +86,13 @@ func (br *Branch) horizonOf(releases []*api.Release) int {
 			place = min(place, br.countUpTo(tip.Seq)-1)
 		}
 	}
+	// The commits that came with it stay too. Otherwise those of a service's first release would go just as they became live.
+	carrier := lists.At(br.Commits, place).GetShippedIn()
+	for i := place - 1; i >= 0 && carrier != "" && (br.Commits[i].ShippedIn == carrier || br.Commits[i].ShippedIn == ""); i-- {
+		if br.Commits[i].ShippedIn == carrier {
+			place = i
+		}
+	}
 	return max(place, startOfLast(br.Shipped(), maxShippedCommits))
 }
 
@@ -117,6 +126,7 @@ func (br Editor) forgetBefore(place, latest int, earlier []*Branch) {
 	if i := slices.IndexFunc(shipped[:min(place, len(shipped))], br.overtaken); i >= 0 {
 		place = i
 	}
+	place = min(place, br.oldestLeftOut())
 	old := max(0, len(shipped)-latest)
 	from := max(0, min(place-1, old)) // To leave a commit out takes the one before it.
 	remembered := br.Commits[from:]
@@ -131,6 +141,24 @@ func (br Editor) forgetBefore(place, latest int, earlier []*Branch) {
 	if len(remembered) < len(br.Commits) {
 		br.Commits = remembered
 	}
+}
+
+// oldestLeftOut returns the place of the oldest commit that a tree lacks which may yet be built. Its builder must be told how to undo that.
+func (br *Branch) oldestLeftOut() int {
+	seq := uint64(math.MaxInt64)
+	note := func(without []string) {
+		if len(without) > 0 {
+			seq = min(seq, cmp.Or(br.CommitByID(without[0]).GetSeq(), seq))
+		}
+	}
+	for _, c := range br.window() {
+		note(c.Without)
+		for _, round := range judge.OpenRounds(c.Trial) {
+			note(round.Suspect.Tree.Without)
+			note(round.Control.Tree.Without)
+		}
+	}
+	return br.countUpTo(seq - 1)
 }
 
 // mattersWithinHorizon is false only for an ignored commit that says nothing about the service's own, about a hotfix, or about an

@@ -65,6 +65,30 @@ func TestIgnoredCommitsNeitherHideTheLiveOneNorPileUp(t *testing.T) {
 	}
 }
 
+func TestTheCommitsOfAFirstReleaseAreSeenToBeLive(t *testing.T) {
+	shortHistory(t)
+	l, ids := New(t, 3, nil), numbered("change", 10)
+	l.Merge(ids...)
+	l.Built(ids[9])
+	if shipByTrain(l, ids[9]); l.Svc().CommitByID(ids[0]).GetShippedIn() == "" {
+		t.Error("the oldest was forgotten as it shipped")
+	}
+}
+
+func TestACommitIsRememberedWhileATreeThatMayBeBuiltLacksIt(t *testing.T) {
+	t.Cleanup(branch.SetHistory(branch.History{Commits: 10, InLine: 10, QueuedBuilds: 3}))
+	l := shippedAround(t)
+	ship := func(id string) { l.Built(id); shipByTrain(l, id) }
+	l.Merge(numbered("later", 20)...)
+	ship("later-0019")
+	outliveReleases(l, ship)
+	observe(l, &api.Commit{Id: "revert", Reverts: []string{"risky"}})
+	ship("revert")
+	if job := l.Svc().BuildJob(l.Entry("day-0006").Job()); len(job.LeaveOut) != 1 || job.LeaveOut[0].Before != "sound" {
+		t.Errorf("a builder is to leave out %v", job.LeaveOut)
+	}
+}
+
 func backTo(commit string) *api.Command {
 	cmd := rollback()
 	cmd.GetRollback().To = commit

@@ -29,6 +29,8 @@ const (
 // A checker is the world's Observer, and holds all that it sees against the promises. It works from what hosts really do,
 // and not from what they report.
 type checker struct {
+	commits commitMemory
+
 	w *run
 
 	rollouts  []*watched
@@ -158,6 +160,7 @@ func (c *checker) Committed(cmd *api.Command, result state.Result) {
 		return
 	}
 	c.noteChange(cmd)
+	c.checkHorizon()
 	c.checkPins(cmd)
 	c.followTurns(cmd)
 	if c.checkTryouts(cmd); cmd.Tryout != "" || c.checkRestarts(cmd) {
@@ -455,7 +458,7 @@ func (c *checker) unconverged() string {
 		return fmt.Sprintf("%s has not shipped", w.source.head.id)
 	}
 	shown := map[string]*api.Commit{}
-	for _, known := range w.shownCommits() {
+	for _, known := range c.commits.with(w.shownCommits()) {
 		shown[known.Id] = known
 	}
 	for _, id := range w.source.branch {
