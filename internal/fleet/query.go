@@ -27,8 +27,10 @@ type Query struct {
 	UsesWindow, Shortens bool
 	// ByHosts means that it selects the hosts that it is about. OnlyByBuild means that all of its series are labelled with the build.
 	ByHosts, OnlyByBuild bool
-	// Series are those that it selects by either variable.
+	// Series are all whose samples must be from after a switch. One without a variable may be joined to one that has it.
 	Series []Series
+	// HostLabels are the labels by which it selects hosts.
+	HostLabels []HostLabel
 
 	// misusesHosts means that a label is compared with $hosts as if that were one name.
 	misusesHosts bool
@@ -44,6 +46,23 @@ type Series struct {
 	Range    time.Duration
 	// NeedsTwoSamples is true under a function such as rate.
 	NeedsTwoSamples bool
+	// TargetLabels are those that tell apart the targets from which its series come.
+	TargetLabels []string
+}
+
+// A HostLabel is a label that a query matches against $hosts.
+type HostLabel struct {
+	// Matcher is the comparison as it is written, and Selectors are those that have it. Both have the query's variables in them.
+	Name, Matcher string
+	Selectors     []string
+	pattern       string
+}
+
+// Names returns a function that reports whether a value of the label stands for a host.
+func (l HostLabel) Names(host, build string) func(value string) bool {
+	pattern := strings.NewReplacer(hostsMark, regexp.QuoteMeta(host), buildMark, build).Replace(l.pattern)
+	matcher, err := labels.NewMatcher(labels.MatchRegexp, l.Name, pattern)
+	return func(value string) bool { return err == nil && matcher.Matches(value) }
 }
 
 // These stand for the variables while a query is parsed.
@@ -178,7 +197,13 @@ func (q *Query) addSelector(selector *parser.VectorSelector, s span, countOffset
 	if s.canBeShortened() {
 		q.Shortens, shortened, s.ranges = true, s.ofSelector, 0
 	}
+	plain := unmark.Replace((&parser.VectorSelector{Name: selector.Name, LabelMatchers: selector.LabelMatchers}).String())
+	targetLabels := []string{"job", "instance"}
 	for _, m := range selector.LabelMatchers {
+		if strings.Contains(m.Value, hostsMark) && m.Type == labels.MatchRegexp && model.LegacyValidation.IsValidLabelName(m.Name) {
+			q.addHostLabel(m, plain)
+			targetLabels = append(targetLabels, m.Name)
+		}
 		if m.Name == model.MetricNameLabel && computedName.MatchString(m.Value) {
 			s.unreadable = m.Value + " may come from a recording rule"
 		}
@@ -196,13 +221,21 @@ func (q *Query) addSelector(selector *parser.VectorSelector, s span, countOffset
 
 	// Any other fixed range is simply waited out.
 	inWindow := s.ofSelector == windowMark
-	if (byHosts || byBuild) && s.offsets == 0 && selector.Timestamp == nil && (inWindow || shortened > 0 || s.ofSelector == 0) {
-		plain := &parser.VectorSelector{Name: selector.Name, LabelMatchers: selector.LabelMatchers}
+	if s.offsets == 0 && selector.Timestamp == nil && (inWindow || shortened > 0 || s.ofSelector == 0) {
 		q.Series = append(q.Series, Series{
-			Selector: unmark.Replace(plain.String()), InWindow: inWindow, Range: shortened,
+			Selector: plain, InWindow: inWindow, Range: shortened, TargetLabels: targetLabels,
 			NeedsTwoSamples: s.ofSelector > 0 && !strings.HasSuffix(s.function, "_over_time"),
 		})
 	}
+}
+
+func (q *Query) addHostLabel(m *labels.Matcher, selector string) {
+	matcher := unmark.Replace(m.String())
+	i := slices.IndexFunc(q.HostLabels, func(l HostLabel) bool { return l.Matcher == matcher })
+	if i < 0 {
+		i, q.HostLabels = len(q.HostLabels), append(q.HostLabels, HostLabel{Name: m.Name, Matcher: matcher, pattern: m.Value})
+	}
+	q.HostLabels[i].Selectors = append(q.HostLabels[i].Selectors, selector)
 }
 
 // MostLookBack is the longest look-back for which a policy's deadline has room. Each wave waits it out, and after a rollback so does the

@@ -3,7 +3,7 @@ package fleet
 import (
 	"cmp"
 	"fmt"
-	"slices"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -44,11 +44,12 @@ func TestTheSeriesWhoseAgeMatters(t *testing.T) {
 	got := ReadQuery(&api.Comparison{
 		Query: `rate(a{h=~"$hosts:80"}[$window]) + max_over_time(b{v="$build"}[$window]) + c{h=~'$hosts'} + rate(d{h=~"$hosts"}[5m]) + e`,
 	})
+	byTarget, byHost := []string{"job", "instance"}, []string{"job", "instance", "h"}
 	want := []Series{
-		{`a{h=~"${hosts}:80"}`, true, 0, true}, {`b{v="${build}"}`, true, 0, false}, {`c{h=~"${hosts}"}`, false, 0, false},
-		{`d{h=~"${hosts}"}`, false, 5 * time.Minute, true},
+		{`a{h=~"${hosts}:80"}`, true, 0, true, byHost}, {`b{v="${build}"}`, true, 0, false, byTarget}, {`c{h=~"${hosts}"}`, false, 0, false, byHost},
+		{`d{h=~"${hosts}"}`, false, 5 * time.Minute, true, byHost}, {`e`, false, 0, false, byTarget},
 	}
-	if !slices.Equal(got.Series, want) || got.OnlyByBuild {
+	if !reflect.DeepEqual(got.Series, want) || got.OnlyByBuild {
 		t.Errorf("got %+v", got)
 	}
 }

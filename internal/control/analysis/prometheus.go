@@ -81,6 +81,9 @@ func (s server) compare(ctx context.Context, q *rollout.Analysis) rollout.Findin
 			}
 		}
 	}
+	if f.Result == rollout.Good && q.Wave > 0 && !q.ForFigure { // Canaries leave this to the waves.
+		return s.checkScrapes(ctx, q, query, f)
+	}
 	return f
 }
 
@@ -113,13 +116,14 @@ func (s server) judge(ctx context.Context, q *rollout.Analysis, longest time.Dur
 		}
 		return f
 	}
-	if limit := old**q.MaxRatio + q.Tolerance; value > limit {
+	// A figure may be negative, as a rate is that has been negated so that lower is better.
+	if limit := old + math.Abs(old)*(*q.MaxRatio-1) + q.Tolerance; value > limit {
 		return found(rollout.Bad, "%.4g on the new hosts against %.4g on the old, which allows %.4g", value, old, limit)
 	}
 	return passIfFinite(value, fmt.Sprintf(" against %.4g on the old", old))
 }
 
-// lateSeries returns the labels of a series that has not been sampled often enough of late, or nil if there is none.
+// lateSeries returns the labels of a series or a target that has not been sampled often enough of late, or nil if there is none.
 // Prometheus works out the ages by its own clock.
 func (s server) lateSeries(ctx context.Context, q *rollout.Analysis, series fleet.Series, of rollout.Cohort, within time.Duration) (model.Metric, error) {
 	oldest, err := s.firstSeries(ctx, q, "topk(1, time() - timestamp("+series.Selector+"))", of)
@@ -130,7 +134,9 @@ func (s server) lateSeries(ctx context.Context, q *rollout.Analysis, series flee
 	} else if !series.NeedsTwoSamples {
 		return nil, nil
 	}
-	sparsest, err := s.firstSeries(ctx, q, fmt.Sprintf("bottomk(1, count_over_time(%s[%ds]))", series.Selector, within/time.Second), of)
+	// A program may begin new series all the time, so it is each target that needs two samples.
+	scrapes := fmt.Sprintf("max by (%s) (count_over_time(%s[%ds]))", strings.Join(series.TargetLabels, ", "), series.Selector, within/time.Second)
+	sparsest, err := s.firstSeries(ctx, q, "bottomk(1, "+scrapes+")", of)
 	if err != nil || sparsest == nil || sparsest.Value != 1 {
 		return nil, err
 	}

@@ -33,6 +33,8 @@ func TestOnlyAWholeFiniteNumberPasses(t *testing.T) {
 		{one, one, rollout.Good, "1 on the new hosts against 1"},
 		{number("1", `, "warnings": ["PromQL info: metric might not be a counter"], "isPartial": false`), one, rollout.Good, ""},
 		{`{"status": "success", "data": {"resultType": "scalar", "result": [1, "1"]}}`, one, rollout.Good, ""},
+		{number("-9", ""), number("-9", ""), rollout.Good, "-9 on the new hosts against -9"},
+		{one, number("-9", ""), rollout.Bad, "which allows 0"},
 		{partial, one, rollout.Missing, "remote_read"},
 		{one, partial, rollout.Missing, "remote_read"},
 		{number("0", `, "isPartial": true`), one, rollout.Missing, "partial"},

@@ -95,3 +95,37 @@ func TestARealPrometheusIsAskedOnlyAboutTheWavesHostsSinceTheirSwitch(t *testing
 		}
 	}
 }
+
+// The hosts switched half an hour ago. Churning has just begun a series. Quiet is scraped and has no errors, down has a target that fails,
+// and elsewhere is scraped only by another job. The figure of joined is from before its switch.
+func TestARealPrometheusMustHaveEvidenceOfEachHost(t *testing.T) {
+	url := servePast(t, [][3]any{
+		{`errors{host="churning",job="web",route="a"}`, 0, 60}, {`errors{host="churning",job="web",route="a"}`, 0, 1},
+		{`errors{host="churning",job="web",route="b"}`, 0, 1},
+		{`figure{instance="joined:80"}`, 0, 2000},
+		{`up{host="churning",job="web"}`, 1, 1}, {`up{host="quiet",job="web"}`, 1, 1}, {`up{host="down",job="web"}`, 0, 1},
+		{`up{host="elsewhere",job="node"}`, 1, 1}, {`up{host="joined",instance="joined:80",job="web"}`, 1, 1},
+	})
+	const rate, increase = `sum(rate(errors{host=~"$hosts"}[$window])) or vector(0)`, `sum(increase(errors{host=~"$hosts"}[10m]))`
+	for _, c := range []struct {
+		query, hosts string
+		want         rollout.Result
+		saw          string
+	}{
+		{rate, "churning quiet", rollout.Good, ""},
+		{rate, "quiet", rollout.Good, ""},
+		{rate, "churning down", rollout.Missing, "does not scrape 1 of those 2, such as down"},
+		{rate, "churning elsewhere", rollout.Missing, "such as elsewhere"},
+		{rate, "unknown", rollout.Missing, "such as unknown"},
+		{increase, "churning unknown", rollout.Missing, "such as unknown"},
+		{`max(figure * on(instance) group_left(host) up{host=~"$hosts"})`, "joined", rollout.Missing, "too few samples"},
+	} {
+		got := analysis.Run(t.Context(), &rollout.Analysis{
+			Comparison: &api.Comparison{Prometheus: url, Query: c.query, Max: new(1.0)}, Wave: 1,
+			New: rollout.Cohort{Hosts: strings.Fields(c.hosts)}, Window: 30 * time.Minute, SinceSwitch: 30 * time.Minute,
+		}, nil)
+		if got.Result != c.want || !strings.Contains(got.Saw, c.saw) || got.Unanswered {
+			t.Errorf("%s for %s gave %+v", c.query, c.hosts, got)
+		}
+	}
+}
