@@ -686,7 +686,7 @@ type LogLine struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// When the line was begun, to a tenth of a second. Zero if that is not known.
 	UnixMs int64 `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	// Without its end. A line of over 16 KiB is cut short.
+	// Without its end.
 	Text          []byte `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

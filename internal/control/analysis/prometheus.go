@@ -43,6 +43,11 @@ func (s server) compare(ctx context.Context, q *rollout.Analysis) rollout.Findin
 		return s.judge(ctx, q, 0)
 	}
 	longest := max(q.SinceSwitch-query.LooksBack, q.Window, time.Second).Truncate(time.Second)
+	// The ages come first. A scrape between the two questions would otherwise have an old figure pass for a fresh one.
+	late, err := s.firstLateSeries(ctx, q, query, longest)
+	if err != nil {
+		return noNumber("no data on the age of the samples", err)
+	}
 	f := s.judge(ctx, q, longest)
 	if f.Unanswered || f.Unusable {
 		return f
@@ -55,36 +60,50 @@ func (s server) compare(ctx context.Context, q *rollout.Analysis) rollout.Findin
 			return f
 		}
 	}
+	// One host's new samples in a range are enough to find fault.
+	if late.Metric != nil && (f.Result != rollout.Bad || late.isInstant) {
+		f = missing(false, "%v has too few samples since its host switched", late.Metric)
+		f.Late = true
+		return f
+	}
+	if f.Result == rollout.Good && q.Wave > 0 && !q.ForFigure { // Canaries leave this to the waves.
+		return s.checkScrapes(ctx, q, query, f)
+	}
+	return f
+}
+
+// A lateness names a series whose samples since the switch are too few, or none.
+type lateness struct {
+	model.Metric
+	isInstant bool // the query reads only its latest sample
+}
+
+// firstLateSeries prefers one that is instant.
+func (s server) firstLateSeries(ctx context.Context, q *rollout.Analysis, query fleet.Query, longest time.Duration) (first lateness, err error) {
 	cohorts := []rollout.Cohort{q.New}
 	if q.MaxRatio != nil && q.Old.Figure == nil && len(q.Old.Hosts) > 0 {
 		cohorts = append(cohorts, q.Old)
 	}
 	for _, series := range query.Series {
-		// One host's new samples are enough to find fault, and a range that has not been shortened has none from before.
-		isInstant := !series.InWindow && series.Range == 0
-		if f.Result == rollout.Bad && !isInstant || series.Range > 0 && series.Range <= longest {
+		if series.Range > 0 && series.Range <= longest { // A range that has not been shortened has no samples from before.
 			continue
 		}
-		within := q.SinceSwitch
+		within, isInstant := q.SinceSwitch, !series.InWindow && series.Range == 0
 		if series.InWindow {
 			within = q.Window
 		} else if !isInstant {
 			within = longest
 		}
 		for _, cohort := range cohorts {
-			if late, err := s.lateSeries(ctx, q, series, cohort, max(within, time.Second)); err != nil {
-				return noNumber("no data on the age of the samples", err)
-			} else if late != nil {
-				f = missing(false, "%v has too few samples since its host switched", late)
-				f.Late = true
-				return f
+			late, err := s.lateSeries(ctx, q, series, cohort, max(within, time.Second))
+			if err != nil || late != nil && isInstant {
+				return lateness{late, true}, err
+			} else if first.Metric == nil {
+				first.Metric = late
 			}
 		}
 	}
-	if f.Result == rollout.Good && q.Wave > 0 && !q.ForFigure { // Canaries leave this to the waves.
-		return s.checkScrapes(ctx, q, query, f)
-	}
-	return f
+	return first, nil
 }
 
 // judge shortens the query's ranges to longest, unless that is zero.
@@ -126,13 +145,12 @@ func (s server) judge(ctx context.Context, q *rollout.Analysis, longest time.Dur
 // lateSeries returns the labels of a series or a target that has not been sampled often enough of late, or nil if there is none.
 // Prometheus works out the ages by its own clock.
 func (s server) lateSeries(ctx context.Context, q *rollout.Analysis, series fleet.Series, of rollout.Cohort, within time.Duration) (model.Metric, error) {
-	oldest, err := s.firstSeries(ctx, q, "topk(1, time() - timestamp("+series.Selector+"))", of)
-	if err != nil || oldest == nil {
+	// Unlike timestamp, this works for a selector that matches several names.
+	stale := fmt.Sprintf("%[1]s unless last_over_time(%[1]s[%[2]ds])", series.Selector, within/time.Second)
+	if old, err := s.firstSeries(ctx, q, "topk(1, group without () ("+stale+"))", of); old != nil {
+		return old.Metric, nil
+	} else if err != nil || !series.NeedsTwoSamples {
 		return nil, err
-	} else if float64(oldest.Value) > within.Truncate(time.Second).Seconds() {
-		return oldest.Metric, nil
-	} else if !series.NeedsTwoSamples {
-		return nil, nil
 	}
 	// A program may begin new series all the time, so it is each target that needs two samples.
 	scrapes := fmt.Sprintf("max by (%s) (count_over_time(%s[%ds]))", strings.Join(series.TargetLabels, ", "), series.Selector, within/time.Second)

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -160,5 +161,27 @@ func TestARecordedFigureTakesThePlaceOfAQueryAboutThePast(t *testing.T) {
 		if got.Result != c.want || got.OnlyOldIsMissing != (c.want == rollout.Missing) {
 			t.Errorf("%+v gave %+v", c, got)
 		}
+	}
+}
+
+func TestAScrapeBetweenTwoQuestionsDoesNotFreshenAnOldFigure(t *testing.T) {
+	var scraped atomic.Bool // It follows the first question.
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch isFresh, asksAge := scraped.Swap(true), strings.HasPrefix(r.FormValue("query"), "topk"); {
+		case asksAge && !isFresh:
+			fmt.Fprint(w, strings.Replace(number("100", ""), "{}", `{"host": "h1"}`, 1))
+		case !asksAge && isFresh:
+			fmt.Fprint(w, number("9", ""))
+		default:
+			fmt.Fprint(w, number("0", ""))
+		}
+	}))
+	defer server.Close()
+	got := analysis.Run(t.Context(), &rollout.Analysis{
+		Comparison: &api.Comparison{Prometheus: server.URL, Query: `max(errors{host=~"$hosts"})`, Max: new(1.0)},
+		New:        rollout.Cohort{Hosts: []string{"h1"}}, Window: time.Minute, SinceSwitch: time.Minute,
+	}, nil)
+	if got.Result == rollout.Good {
+		t.Errorf("got %+v", got)
 	}
 }

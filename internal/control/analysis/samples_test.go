@@ -102,6 +102,7 @@ func TestARealPrometheusMustHaveEvidenceOfEachHost(t *testing.T) {
 	url := servePast(t, [][3]any{
 		{`errors{host="churning",job="web",route="a"}`, 0, 60}, {`errors{host="churning",job="web",route="a"}`, 0, 1},
 		{`errors{host="churning",job="web",route="b"}`, 0, 1},
+		{`faults{host="churning",job="web",route="a"}`, 0, 1},
 		{`figure{instance="joined:80"}`, 0, 2000},
 		{`up{host="churning",job="web"}`, 1, 1}, {`up{host="quiet",job="web"}`, 1, 1}, {`up{host="down",job="web"}`, 0, 1},
 		{`up{host="elsewhere",job="node"}`, 1, 1}, {`up{host="joined",instance="joined:80",job="web"}`, 1, 1},
@@ -113,6 +114,7 @@ func TestARealPrometheusMustHaveEvidenceOfEachHost(t *testing.T) {
 		saw          string
 	}{
 		{rate, "churning quiet", rollout.Good, ""},
+		{`sum({__name__=~"errors|faults",host=~"$hosts"})`, "churning", rollout.Good, ""},
 		{rate, "quiet", rollout.Good, ""},
 		{rate, "churning down", rollout.Missing, "does not scrape 1 of those 2, such as down"},
 		{rate, "churning elsewhere", rollout.Missing, "such as elsewhere"},

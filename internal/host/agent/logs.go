@@ -18,7 +18,7 @@ import (
 
 const (
 	defaultLogBytes = 64 << 10
-	maxLogBytes     = 2 << 20
+	maxLogBytes     = 3 * supervisor.MaxLogBytes // more than a log has
 )
 
 // searching has a place for each search that may run at once. Each may read a whole log, beside programs that serve.

@@ -19,6 +19,7 @@ const (
 	// MaxLogBytes is the size at which a service's log is rotated. One older file is kept.
 	MaxLogBytes = 4 << 20
 	olderSuffix = ".1"
+	gapNote     = "\nfleetwave: some lines are missing here, because the host no longer has them\n"
 	// Once a write has taken logHangsAfter, output is dropped until that write ends.
 	logHangsAfter = 2 * time.Second
 )
@@ -111,7 +112,8 @@ func ReadLog(dir string, maxBytes int64) ([]byte, error) {
 	return log.GetText(), err
 }
 
-// ReadLogAfter is like ReadLog, but goes back no further than a position that an earlier call returned.
+// ReadLogAfter is like ReadLog, but goes back no further than a position that an earlier call returned. If that has been
+// rotated away, the text begins with a note.
 func ReadLogAfter(dir string, after *api.LogPosition, maxBytes int64) (*api.ProgramLog, error) {
 	log := &api.ProgramLog{}
 	for _, name := range []string{logName, logName + olderSuffix} {
@@ -126,8 +128,11 @@ func ReadLogAfter(dir string, after *api.LogPosition, maxBytes int64) (*api.Prog
 		}
 		log.Text, log.End = append(text, log.Text...), cmp.Or(log.End, end)
 		if end.File == after.GetFile() {
-			break
+			return log, nil
 		}
+	}
+	if after != nil && len(log.Text) > 0 {
+		log.Text = append([]byte(gapNote), log.Text...)
 	}
 	return log, nil
 }

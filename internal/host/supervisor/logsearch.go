@@ -13,12 +13,9 @@ import (
 )
 
 const (
-	defaultSearchLines = 100
-	// An answer has whole lines up to maxSearchBytes, and cuts each at maxLineBytes.
-	maxSearchBytes = 2 << 20
-	maxLineBytes   = 16 << 10
-	// lineOverhead is what a line adds to an answer besides its text.
-	lineOverhead = 16
+	defaultSearchLines, maxSearchLines = 100, 100_000
+	// A follower is given a line that is not finished once it has maxUnfinishedBytes.
+	maxUnfinishedBytes = 1 << 20
 )
 
 // A logPart is what a search has read of one of a log's two files.
@@ -81,18 +78,19 @@ func (log *logText) timeAt(i int) int64 {
 }
 
 // SearchLog returns the newest lines that match in the log in a supervisor's folder, whether or not the supervisor is running.
+// The lines are whole, so the answer may be as large as the log.
 func SearchLog(ctx context.Context, dir string, req *api.SearchLogRequest, pattern *regexp.Regexp) (*api.SearchLogResponse, error) {
 	log, err := readLogText(dir, req.After)
 	if err != nil || len(log.parts) == 0 {
 		return &api.SearchLogResponse{}, err
 	}
 	text := log.text
-	if finished := bytes.LastIndexByte(text, '\n') + 1; req.Following && len(text)-finished < maxLineBytes {
+	if finished := bytes.LastIndexByte(text, '\n') + 1; req.Following && len(text)-finished < maxUnfinishedBytes {
 		text = text[:finished]
 	}
 	part, offset := log.place(len(text))
 	answer := &api.SearchLogResponse{End: &api.LogPosition{File: part.end.File, Offset: offset}}
-	most, room, bounded := int(cmp.Or(req.MaxLines, defaultSearchLines)), maxSearchBytes, req.SinceUnixMs != 0 || req.UntilUnixMs != 0
+	most, bounded := int(min(cmp.Or(req.MaxLines, defaultSearchLines), maxSearchLines)), req.SinceUnixMs != 0 || req.UntilUnixMs != 0
 	for len(text) > 0 && !answer.More && ctx.Err() == nil {
 		text = bytes.TrimSuffix(text, []byte("\n"))
 		start := bytes.LastIndexByte(text, '\n') + 1
@@ -102,11 +100,10 @@ func SearchLog(ctx context.Context, dir string, req *api.SearchLogRequest, patte
 		case !pattern.Match(line):
 		case atMs == 0 && bounded:
 			answer.LacksTimes = true
-		case len(answer.Lines) == most || room <= 0:
+		case len(answer.Lines) == most:
 			answer.More = true
 		default:
-			line = line[:min(len(line), maxLineBytes)]
-			answer.Lines, room = append(answer.Lines, &api.LogLine{UnixMs: atMs, Text: line}), room-len(line)-lineOverhead
+			answer.Lines = append(answer.Lines, &api.LogLine{UnixMs: atMs, Text: line})
 		}
 	}
 	slices.Reverse(answer.Lines)

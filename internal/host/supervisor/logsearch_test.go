@@ -56,6 +56,30 @@ func TestALogIsSearchedByTimeAndTextAcrossItsRotation(t *testing.T) {
 	})
 }
 
+func TestASearchGivesEveryLineThatMatchesWhole(t *testing.T) {
+	dir, line := t.TempDir(), strings.Repeat("x", 30_000)+" error"
+	openLog(dir).Write([]byte(strings.Repeat(line+"\n", 100)))
+	if got, answer := searchLines(t, dir, &api.SearchLogRequest{Pattern: "error"}); got != strings.Repeat(","+line, 100)[1:] || answer.More {
+		t.Errorf("got %d bytes in %d lines", len(got), len(answer.Lines))
+	}
+}
+
+func TestAFollowerIsToldOfLinesThatHaveBeenRotatedAway(t *testing.T) {
+	dir := t.TempDir()
+	log := openLog(dir)
+	log.Write([]byte("first\n"))
+	first, _ := ReadLogAfter(dir, nil, MaxLogBytes)
+	held, _ := os.Open(filepath.Join(dir, logName)) // so that no later file gets its number
+	defer held.Close()
+	for rotations := range 3 {
+		log.Write(make([]byte, MaxLogBytes))
+		next, err := ReadLogAfter(dir, first.End, 3*MaxLogBytes)
+		if told := bytes.HasPrefix(next.GetText(), []byte(gapNote)); err != nil || told != (rotations == 2) {
+			t.Errorf("after %d rotations there is a note: %v (error %v)", rotations, told, err)
+		}
+	}
+}
+
 func BenchmarkSearchOfAFullLog(b *testing.B) {
 	dir := b.TempDir()
 	log, line := openLog(dir), []byte("2030-01-31T12:00:00Z INFO answered GET /search?q=fleet in 12 ms, with status 200\n")

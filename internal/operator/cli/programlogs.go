@@ -29,8 +29,8 @@ const (
 	// While following, each host is asked for new output every logPollEvery, and the hosts are chosen again every chooseHostsEvery.
 	logPollEvery     = 300 * time.Millisecond
 	chooseHostsEvery = time.Second
-	// followBytes is the most output that one poll fetches. A program that writes more than that in between has a gap.
-	followBytes = 1 << 20
+	// A line that is not finished is printed once it has maxUnfinishedBytes.
+	maxUnfinishedBytes = 1 << 20
 	// maxFollowedHosts is the most hosts that are polled at once.
 	maxFollowedHosts = 1000
 )
@@ -204,7 +204,7 @@ func (l *programLogs) print(ctx context.Context, host *api.Node) error {
 		cancel()
 		switch {
 		case err == nil:
-			request.After, request.MaxBytes = log.End, followBytes
+			request.After, request.MaxBytes = log.End, maxLogBytes
 			unfinishedLine = l.write(host.Name, append(unfinishedLine, log.Text...))
 		case !l.follow || connect.CodeOf(err) == connect.CodePermissionDenied:
 			return fmt.Errorf("asking %s: %s", host.Name, client.Message(err))
@@ -231,7 +231,7 @@ func (l *programLogs) write(host string, text []byte) (unfinished []byte) {
 		return nil
 	}
 	for line := range bytes.Lines(text) {
-		if l.follow && !bytes.HasSuffix(line, []byte("\n")) && len(line) < followBytes {
+		if l.follow && !bytes.HasSuffix(line, []byte("\n")) && len(line) < maxUnfinishedBytes {
 			return line
 		}
 		line := string(bytes.TrimRight(line, "\r\n"))

@@ -24,6 +24,8 @@ const (
 	setOverhead = 200
 	// maxDetails is how many different details are kept of one thing in one second. Errors that quote a time or a process differ on every host.
 	maxDetails = 16
+	// maxRepeats is more than a host can start or lose programs in one second.
+	maxRepeats = 16
 	// maxIDBytes is the length of the longest id of a build or a rollout.
 	maxIDBytes = 64
 	// maxAge is the most that a host may say has passed since an event.
@@ -51,6 +53,7 @@ type key struct {
 	kind                    api.HostEvent_Kind
 	service, rollout, build string
 	second                  int64
+	repeat                  int // how often the same has already happened to each host of the set in that second
 }
 
 type openSet struct {
@@ -67,7 +70,11 @@ func (l *Log) Add(now time.Time, host uint32, events []*api.HostEvent) {
 			continue
 		}
 		atMs := now.UnixMilli() - e.AgeMs
-		set := l.openSet(key{e.Kind, e.Service, e.Rollout, e.Build, atMs / 1000}, fleet.Line(e.Detail, fleet.MaxEventDetailBytes))
+		k, detail := key{e.Kind, e.Service, e.Rollout, e.Build, atMs / 1000, 0}, fleet.Line(e.Detail, fleet.MaxEventDetailBytes)
+		set := l.openSet(k, detail)
+		for k.repeat = 1; set.hosts.Contains(host) && k.repeat < maxRepeats; k.repeat++ {
+			set = l.openSet(k, detail)
+		}
 		set.hosts.Add(host)
 		set.firstMs, set.lastMs = min(cmp.Or(set.firstMs, atMs), atMs), max(set.lastMs, atMs)
 	}

@@ -111,3 +111,13 @@ func TestNonsenseIsLeftOut(t *testing.T) {
 		t.Errorf("%d events were kept", hosts)
 	}
 }
+
+func TestTwoEventsOfOneHostInOneSecondAreBothKept(t *testing.T) {
+	l := &Log{}
+	for _, host := range []uint32{1, 2, 1, 2, 1} {
+		l.Add(noon, host, switched("web", 0))
+	}
+	if events, answer := list(t, l, noon, &api.ListHostEventsRequest{}); events != 5 || len(answer.Sets) != 3 {
+		t.Errorf("%d events in %d sets", events, len(answer.Sets))
+	}
+}
