@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"net/http"
-	"regexp"
 	"strings"
 	"time"
 
@@ -268,12 +267,12 @@ func (c wholeAnswers) Do(ctx context.Context, request *http.Request) (*http.Resp
 
 func isSet(field json.RawMessage) bool { return len(field) > 0 && string(field) != "null" }
 
-// fillIn replaces $build, $hosts and $window in the query. $hosts becomes a regular expression, escaped for use between
-// double quotes. Several names are put in parentheses, so that "$hosts:8080" means each of them.
+// fillIn replaces $build, $hosts and $window in the query. $hosts becomes a regular expression with no backslash, which means the
+// same between any quotes. Several names are put in parentheses, so that "$hosts:8080" means each of them.
 func fillIn(query string, q *rollout.Analysis, of rollout.Cohort) string {
 	hosts := make([]string, len(of.Hosts))
 	for i, name := range of.Hosts {
-		hosts[i] = strings.ReplaceAll(regexp.QuoteMeta(name), `\`, `\\`)
+		hosts[i] = strings.ReplaceAll(name, ".", "[.]") // No other character of a name is special.
 	}
 	pattern := strings.Join(hosts, "|")
 	if len(hosts) > 1 {

@@ -72,6 +72,7 @@ func TestARealPrometheusIsAskedOnlyAboutTheWavesHostsSinceTheirSwitch(t *testing
 		late         bool
 	}{
 		{gauge, "a.1 b", rollout.Bad, false},
+		{"max(errors{at=~`$hosts:80`})", "a.1", rollout.Bad, false},
 		{gauge, "b once", rollout.Good, false},
 		{gauge, "b stale", rollout.Missing, true},
 		{gauge, "stale-and-high", rollout.Missing, true},
