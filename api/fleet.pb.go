@@ -1602,7 +1602,9 @@ type MemberList struct {
 	// The public half of the key that a restore needs. A fleet from before version 0.5.0 has none until an admin makes one.
 	RecoveryKey []byte `protobuf:"bytes,8500,opt,name=recovery_key,json=recoveryKey,proto3" json:"recovery_key,omitempty"`
 	// The series of releases, such as "0.5", to which the last upgrade was finished. Nodes and commands of earlier ones are refused.
-	LeastSeries   string `protobuf:"bytes,8800,opt,name=least_series,json=leastSeries,proto3" json:"least_series,omitempty"`
+	LeastSeries string `protobuf:"bytes,8800,opt,name=least_series,json=leastSeries,proto3" json:"least_series,omitempty"`
+	// The first term after an operator last restored the log, or overruled a wait. A log that ends before it has been given up.
+	RestoredTerm  uint64 `protobuf:"varint,9000,opt,name=restored_term,json=restoredTerm,proto3" json:"restored_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1733,6 +1735,13 @@ func (x *MemberList) GetLeastSeries() string {
 		return x.LeastSeries
 	}
 	return ""
+}
+
+func (x *MemberList) GetRestoredTerm() uint64 {
+	if x != nil {
+		return x.RestoredTerm
+	}
+	return 0
 }
 
 type SerialRange struct {
@@ -8515,7 +8524,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x05value:\x028\x01\"X\n" +
 	"\aSession\x120\n" +
 	"\x14vouched_until_unix_s\x18\xb4B \x01(\x03R\x11vouchedUntilUnixS\x12\x1b\n" +
-	"\tsign_outs\x18\x01 \x01(\rR\bsignOuts\"\xd7\x04\n" +
+	"\tsign_outs\x18\x01 \x01(\rR\bsignOuts\"\xfd\x04\n" +
 	"\n" +
 	"MemberList\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12,\n" +
@@ -8531,7 +8540,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x11forgotten_serials\x18\xd8\x04 \x03(\v2\x19.fleetwave.v1.SerialRangeR\x10forgottenSerials\x12,\n" +
 	"\x11store_retirements\x18\xe4\x05 \x01(\rR\x10storeRetirements\x12\"\n" +
 	"\frecovery_key\x18\xb4B \x01(\fR\vrecoveryKey\x12\"\n" +
-	"\fleast_series\x18\xe0D \x01(\tR\vleastSeries\"7\n" +
+	"\fleast_series\x18\xe0D \x01(\tR\vleastSeries\x12$\n" +
+	"\rrestored_term\x18\xa8F \x01(\x04R\frestoredTerm\"7\n" +
 	"\vSerialRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"\xf4\x01\n" +

@@ -1984,7 +1984,9 @@ type BeginTerm struct {
 	// With lost entries: an operator has vouched for the log, so confirmed decisions may be among them.
 	ByOperator bool `protobuf:"varint,580,opt,name=by_operator,json=byOperator,proto3" json:"by_operator,omitempty"`
 	// Without clock_ran: the most time for which the fleet's clock has stood still, if two stores have stayed up and can tell.
-	StoodStillMs  *int64 `protobuf:"varint,5900,opt,name=stood_still_ms,json=stoodStillMs,proto3,oneof" json:"stood_still_ms,omitempty"`
+	StoodStillMs *int64 `protobuf:"varint,5900,opt,name=stood_still_ms,json=stoodStillMs,proto3,oneof" json:"stood_still_ms,omitempty"`
+	// The number of the Raft term.
+	Term          uint64 `protobuf:"varint,9000,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2093,6 +2095,13 @@ func (x *BeginTerm) GetByOperator() bool {
 func (x *BeginTerm) GetStoodStillMs() int64 {
 	if x != nil && x.StoodStillMs != nil {
 		return *x.StoodStillMs
+	}
+	return 0
+}
+
+func (x *BeginTerm) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -7226,7 +7235,7 @@ const file_log_proto_rawDesc = "" +
 	"\x10name_old_release\x18\xb0\x01 \x01(\v2\x1c.fleetwave.v1.NameOldReleaseH\x00R\x0enameOldRelease\x12\x1e\n" +
 	"\tkeep_home\x18\xa5? \x01(\tH\x00R\bkeepHomeB\x06\n" +
 	"\x04kindB\x12\n" +
-	"\x10_if_file_version\"\xd7\x03\n" +
+	"\x10_if_file_version\"\xec\x03\n" +
 	"\tBeginTerm\x12\"\n" +
 	"\frecovery_key\x18\xb4B \x01(\fR\vrecoveryKey\x12!\n" +
 	"\flost_entries\x18\x01 \x01(\bR\vlostEntries\x12\x1d\n" +
@@ -7241,7 +7250,8 @@ const file_log_proto_rawDesc = "" +
 	"\tclock_ran\x18\xd8\x04 \x01(\bR\bclockRan\x12 \n" +
 	"\vby_operator\x18\xc4\x04 \x01(\bR\n" +
 	"byOperator\x12*\n" +
-	"\x0estood_still_ms\x18\x8c. \x01(\x03H\x01R\fstoodStillMs\x88\x01\x01B\f\n" +
+	"\x0estood_still_ms\x18\x8c. \x01(\x03H\x01R\fstoodStillMs\x88\x01\x01\x12\x13\n" +
+	"\x04term\x18\xa8F \x01(\x04R\x04termB\f\n" +
 	"\n" +
 	"_behind_msB\x11\n" +
 	"\x0f_stood_still_ms\"E\n" +

@@ -41,3 +41,25 @@ No message crosses in any of them, so B cannot tell 3 from 1, nor A 3 from 2. Bo
 
 **The wait for `keep`.** A rollout that is running on a restored log gets no ending until `keep`, even past its deadline, unless every relay shows that no goal was lost. In one history it succeeded and that was shown, and in the other it never did. Only hosts and relays know, and they may be silent.
 `knownbugs/run M23` shows both.
+
+## Only one side confirms, and the restore stands
+
+The three histories above assume that A must confirm orders with no store. But in the third, A always lacks a voter, since B is one. That gives a rule between the two that had been tried.
+
+**Without a store, a decision is durable only once every voter has it.** For three controllers that was so already. For five it had taken four, and that was the whole of the expected failure. No fault test had to change, where "no confirmation without a store" had failed five.
+
+**A second loss showed at the heal.** A had confirmed nothing, but it then saw B's term or its marks, took its own disks for old ones, jumped to a later era and overwrote B's log. The member list now has the first term after the last restore or overrule.
+It travels ahead of every call between controllers and stores, and a controller votes for no log that ends before that term. So A waits, and says that it must be promoted.
+
+| Other ways to make A give way | Why not |
+|---|---|
+| Probe the peers before each election in a new era. | It adds up to 2 s to elections beside a dead controller, and misses what a relay shows. |
+| Have B refuse leaders whose log conflicts. | A would still take the stores and the relays. |
+
+**Cost.** With five controllers, one controller down and no store reachable, orders are no longer confirmed, as with three. Rollbacks are still carried out, rollouts still end at their deadlines, and `overrule` ends the wait.
+With one of five controllers down or slow, a confirmation waits for the nearest store's mark. That has not been timed. Controllers whose disks are from before an overrule now wait for an operator, where they used to go on as after a restore.
+
+**Tests.** `TestControllersThatAreCutOffFromARestoreConfirmNothing`, `TestControllersThatWereCutOffFromARestoreDoNotUndoIt` and `restore-stands.txtar`.
+
+**What is left.** An operator who names a store in `--stores-down` that is only cut off, together with the majority. To B that is the same as a fire, and to A the same as the loss of B. A's orders are then lost at the heal, and nothing lists them yet. They stay on A's disks until it is promoted.
+By reading, A can also still take over if it hears of B only through a relay that was connected to both before the restore.

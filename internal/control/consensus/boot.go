@@ -166,6 +166,9 @@ func decideBoot(e evidence) bootDecision {
 		hasLeader = hasLeader || s.Led
 		peersCaughtUp = peersCaughtUp && (s.Sound || name == e.self)
 	}
+	if newest.LastTerm < e.memberList.GetRestoredTerm() && !hasLeader {
+		return wait("an operator has restored the fleet, and no controller that answers has its log since then: start one that has")
+	}
 	if lastOf(newest).below(v.catchUpTo) && !hasLeader {
 		return wait("a store has marked %v, which no controller that answers has: start the one that has it, "+
 			"or restore a backup", v.catchUpTo)

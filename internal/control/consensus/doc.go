@@ -16,7 +16,7 @@
 //   - To fence a node is to raise its term, so that it refuses leaders and candidates of earlier terms.
 //   - A witness is a store that keeps the leader's latest mark: the signed position of the last committed entry.
 //     Witnesses vouch for a controller when only a bare majority is up, since its peers alone then cannot.
-//   - An entry is committed, as in Raft, once a majority has it. It is durable once one controller more than a majority
+//   - An entry is committed, as in Raft, once a majority has it. It is durable once every voter
 //     has it, or it is committed and a witness has marked it. A durable entry survives any one bad disk.
 //   - An intent is a leader's notice, in the log, that the witnesses must not vouch until it is closed.
 //   - An era is a range of a million terms. When the witnesses or an operator vouch, the term jumps to a new era.
@@ -31,6 +31,7 @@
 //   - From when an intent is durable until it is closed, no committed entry is lost or replaced (Term.OpenIntent).
 //   - No durable entry is lost, provided that at most one controller at a time lacks data that it once had and, if
 //     witnesses are needed, the store with the latest mark reports it truthfully.
+//   - Once an operator has restored the log, a controller that has heard of that votes for no log from before.
 //   - However many controllers lack data, no entry is lost that some store's mark still covers.
 //
 // test/model/guard.pml and reboot.pml check these rules.

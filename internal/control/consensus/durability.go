@@ -115,25 +115,23 @@ func (t *Term) updateDurable() {
 
 // trulyDurable is the highest index that is durable without an operator's word.
 func (t *Term) trulyDurable() uint64 {
-	return min(t.committed, max(t.onExtraController(), t.inStore()))
+	return min(t.committed, max(t.onEveryController(), t.inStore()))
 }
 
-// onExtraController returns the highest index that one controller more than a majority holds, so that every majority
-// has it on at least two disks.
-func (t *Term) onExtraController() uint64 {
+// onEveryController returns the highest index that all voters hold. Every majority then has it on at least two disks. One voter more than
+// a majority would do for that, but a voter that is cut off may have been restored, and only the stores would know.
+func (t *Term) onEveryController() uint64 {
 	voters, _ := t.r.members()
 	if len(voters) < 2 {
 		return 0
 	}
-	held := make([]uint64, len(voters))
-	for i, name := range voters {
-		held[i] = t.held[name]
-		if name == t.r.name {
-			held[i] = t.committed
+	held := t.committed
+	for _, name := range voters {
+		if name != t.r.name {
+			held = min(held, t.held[name])
 		}
 	}
-	slices.Sort(held)
-	return held[len(voters)-min(len(voters)/2+2, len(voters))]
+	return held
 }
 
 // inStore returns the highest index that a witness has marked, or the committed index if no mark is needed.
@@ -159,7 +157,7 @@ func (t *Term) notDurable() string {
 		return "decisions are held back until the leader and a majority of controllers have saved the member list: " +
 			"check that each can write to its identity folder"
 	}
-	return "decisions are held back until a store, or one controller more than a majority, has a record of them"
+	return "decisions are held back until a store, or every controller, has a record of them"
 }
 
 func (t *Term) refusedMarks() map[string]string {

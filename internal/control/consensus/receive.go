@@ -90,7 +90,7 @@ func (r *replica) receiveHeartbeat(ctx context.Context, req *raft.AppendEntriesR
 // vote obsolete.
 func (r *replica) receivePreVote(ctx context.Context, req *raft.RequestPreVoteRequest) (any, error) {
 	theirs := position{req.LastLogTerm, req.LastLogIndex}
-	if theirs.below(r.catchUpTo) {
+	if theirs.below(r.floor()) {
 		return &raft.RequestPreVoteResponse{Term: r.raft.CurrentTerm()}, nil
 	}
 	answer, err := r.deliver(ctx, req, nil)
@@ -114,7 +114,7 @@ func (r *replica) leaderIsSilent() bool {
 }
 
 func (r *replica) receiveVote(ctx context.Context, req *raft.RequestVoteRequest) (any, error) {
-	if req.Term <= r.bootTerm || (position{req.LastLogTerm, req.LastLogIndex}).below(r.catchUpTo) {
+	if req.Term <= r.bootTerm || (position{req.LastLogTerm, req.LastLogIndex}).below(r.floor()) {
 		return &raft.RequestVoteResponse{Term: r.raft.CurrentTerm()}, nil
 	}
 	// On a slow disk a vote takes longer than other calls may.

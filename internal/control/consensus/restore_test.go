@@ -85,3 +85,52 @@ func TestAStoreThatCountsNoMarksStopsARestore(t *testing.T) {
 		must(alone.node.Restore(nil, 0, store.name))
 	})
 }
+
+// restoreApart restores a controller that is cut off from all others, and makes a word durable there. Only it reaches the store.
+func (w *world) restoreApart(alone *box, word string) {
+	w.split(alone)
+	for _, other := range w.except(alone) {
+		w.cut(other, w.stores[0])
+	}
+	time.Sleep(ample)
+	must(alone.node.Restore(nil, 0))
+	term, _ := w.mustMakeDurable(word, w.except(alone)...).leading()
+	w.memberList.Version, w.memberList.RestoredTerm = w.memberList.Version+1, term.Number // as the term's first command does
+	must(0, alone.id.AdoptMemberList(w.authority.Sign(w.memberList)))
+	time.Sleep(time.Second)
+}
+
+func TestControllersThatAreCutOffFromARestoreConfirmNothing(t *testing.T) {
+	t.Parallel()
+	simulate(t, 5, 1, standard, func(t *testing.T, w *world) {
+		a, _, _, _, alone := w.cast()
+		if w.restoreApart(alone, "V"); <-a.order("W") {
+			t.Error("both sides confirm decisions")
+		}
+	})
+}
+
+func TestControllersThatWereCutOffFromARestoreDoNotUndoIt(t *testing.T) {
+	t.Parallel()
+	for _, controllers := range []int{3, 5} {
+		for _, storeFirst := range []bool{false, true} {
+			simulate(t, controllers, 1, standard, func(t *testing.T, w *world) {
+				alone := w.except(w.mustLead())[0]
+				if w.restoreApart(alone, "V"); storeFirst {
+					w.split(alone)
+					time.Sleep(ample)
+				}
+				w.heal()
+				time.Sleep(3 * ample)
+				if w.mustLead() != alone || w.fateOf("V") != kept || !<-alone.order("W") {
+					t.Errorf("%d controllers, and the store first: %v:%s", controllers, storeFirst, w.statuses())
+				}
+				for _, other := range w.except(alone) {
+					if why := other.node.Status().Waiting; !strings.Contains(why, "controllers promote") {
+						t.Errorf("%s waits because %q", other.name, why)
+					}
+				}
+			})
+		}
+	}
+}

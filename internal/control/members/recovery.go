@@ -58,6 +58,7 @@ func (reg Editor) MergeMemberList(other *api.MemberList) {
 	}
 	reg.ReissueMemberList(func(r *api.MemberList) {
 		r.StoreRetirements = max(r.StoreRetirements, other.StoreRetirements)
+		r.RestoredTerm = max(r.RestoredTerm, other.RestoredTerm)
 		r.SignOuts = max(r.SignOuts, other.SignOuts)
 		if fleet.IsNewer(other.LeastSeries, r.LeastSeries) {
 			r.LeastSeries = other.LeastSeries

@@ -44,6 +44,7 @@ func (s *State) beginTerm(begin *api.BeginTerm) {
 	s.Data().ExtendsPermits, s.Data().GrantsLongPermits = true, true // A lost entry may have said so.
 	s.editMembers().RecoverNodes(begin.GetMemberList())
 	if byOperator {
+		s.editMembers().ReissueMemberList(func(r *api.MemberList) { r.RestoredTerm = begin.GetTerm() })
 		s.Data().Tokens = nil // Any of them may have been used, or have expired, in what was lost.
 		s.ageSecrets()
 		s.editMembers().ProlongDrains()

@@ -5,15 +5,15 @@ import (
 	"time"
 )
 
-func TestBugM23AMajorityThatIsCutOffFromEverythingIsTakenForGone(t *testing.T) {
-	simulate(t, 5, 1, standard, func(t *testing.T, w *world) {
-		a, b, c, d, alone := w.cast()
+func TestBugM23AStoreThatIsSaidToBeDownServesTheOldMajority(t *testing.T) {
+	simulate(t, 3, 2, standard, func(t *testing.T, w *world) {
+		a, b, alone, _, _ := w.cast()
 		w.split(alone)
-		for _, other := range []*box{a, b, c, d} {
-			w.cut(other, w.stores[0])
-		}
+		w.cut(alone, w.stores[0])
+		w.cut(a, w.stores[1])
+		w.cut(b, w.stores[1])
 		time.Sleep(ample)
-		if _, err := alone.node.Restore(nil, 0); err != nil {
+		if _, err := alone.node.Restore(nil, 0, w.stores[0].name); err != nil {
 			return
 		}
 		if time.Sleep(ample); <-alone.order("V") && <-a.order("W") {
