@@ -50,6 +50,15 @@ A moved host was first to be left out of every shard. But a label that changes o
 | 9002, 9010 | A rollback's last call had put two replicas in turn at once. Both then got turns for new data, since a host that is in turn needs no place. | New data waits while the bound is exceeded. |
 | 9015 | A host got its data's turn while it was down, came up, stopped for that data, and was cut off. It was counted only while it reported. | It keeps its place for as long as any other silent host. |
 
+Ten of the next 160 failed, and one of the first dozen with tryouts. One of those broke `min_healthy`, and the others only `per`.
+
+| Seeds | What happened | Mend |
+|---|---|---|
+| 10031, 10145, 10149 | A grant and a turn for data were given in the same step. The grant's promise had been dropped, because a wave had admitted that host earlier. | A promise stands for as long as its host asks. |
+| 10062 | Data stood aside after it had stopped the program, and gave its turn back while that was still down. | It gives it back only once the program is healthy. |
+| 10066, 10137 | A host that had got a turn while it was down needed no place for the next, although the bound was exceeded. | A request always needs a place. New code waits while another of those turns is in use. |
+| 11011, with tryouts | An agent was restarted while it asked, and the next one took the data's turn to stand. | A program that an earlier agent started is always asked for. |
+
 The real script for SD11 found one more: a replica that had crashed twice was drained while it restarted, although it was its shard's last.
 
 ## What remains

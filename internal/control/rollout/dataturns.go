@@ -100,6 +100,12 @@ func (t *Term) fitPrograms(svc *state.Service, chosen, candidates *roaring.Bitma
 		budget := budgetOf(r, program)
 		budget.countAsSwitching(roaring.Or(restarting, roaring.AndNot(r.rejoining.hosts, r.switching.hosts)))
 		mayBeUp := roaring.FastOr(r.healthy, t.unchecked(program), t.Tracker(svc.Name()).replicas.healthy)
+		// Hosts that were down or hurried may hold more turns than the bounds allow. New data waits for all of those to end. New code waits only
+		// for the ones that are in use, since a host may need it to use its own. A rollback does not wait.
+		inUse := roaring.AndNot(roaring.Or(restarting, r.switching.hosts), r.healthy)
+		canWait := func(host uint32) bool {
+			return !track.TakingTurnsBack(svc.Turns) && (program.Name() != svc.Name() || budget.sharesABoundWith(host, inUse))
+		}
 		candidates = filter(candidates, func(host uint32) bool {
 			switch {
 			case !r.members.Contains(host):
@@ -108,9 +114,7 @@ func (t *Term) fitPrograms(svc *state.Service, chosen, candidates *roaring.Bitma
 				return true // The track too has seen that it is down, and so defers it in case it comes up first.
 			case !r.healthy.Contains(host) || restarting.Contains(host) || r.switching.hosts.Contains(host):
 				// It needs no place. But the one that it has may be from a hurried rollback, or for a change that stops nothing.
-				// New data can wait until such a rollback has let the bounds hold again. Any other turn may be what that host is waiting for.
-				isNewData := program.Name() != svc.Name() && !track.TakingTurnsBack(svc.Turns)
-				return budget.keepsEnoughBeside(host) && !(isNewData && r.healthy.Contains(host) && budget.isOverdrawnAt(host))
+				return budget.keepsEnoughBeside(host) && !(r.healthy.Contains(host) && budget.isOverdrawnAt(host) && canWait(host))
 			}
 			return admits(budget, host)
 		})
@@ -150,8 +154,9 @@ func (t *Term) restartsInTurn(program *state.Service) *roaring.Bitmap {
 		}
 		r.look(data)
 		known.quietUntil = max(known.quietUntil, r.quietUntil)
-		cannotUseIt := roaring.Or(data.Drained(), t.Reports.Hosts(data.Name(), api.Fact_KIND_STANDS_ASIDE, ""))
-		known.hosts.Or(roaring.AndNot(r.inTurn(), cannotUseIt))
+		// Data that stands aside has no further use for its turn, once the program that it may have stopped is back.
+		givenBack := roaring.And(t.Reports.Hosts(data.Name(), api.Fact_KIND_STANDS_ASIDE, ""), t.Reports.HostsWithAny(program.Name(), api.Fact_KIND_HEALTHY))
+		known.hosts.Or(roaring.AndNot(r.inTurn(), roaring.Or(data.Drained(), givenBack)))
 	}
 	return known.hosts
 }
@@ -165,8 +170,9 @@ func (t *Term) promisedToOthers(program, svc *state.Service) *roaring.Bitmap {
 			delete(promised, name)
 			continue
 		}
-		// A deferred host may have been admitted before, and have had that turn taken back.
-		turns.hosts.AndNot(roaring.AndNot(fleet.Hosts(other.Owner(name.tryout).Turns.GetAdmitted()), other.Deferred()))
+		// A host that is deferred, or asks for a turn, may have been admitted for an earlier one.
+		awaitsAnother := roaring.Or(other.Deferred(), t.Reports.Hosts(name.service, api.Fact_KIND_ASKS_FOR_TURN, ""))
+		turns.hosts.AndNot(roaring.AndNot(fleet.Hosts(other.Owner(name.tryout).Turns.GetAdmitted()), awaitsAnother))
 		if name != nameOfTrack(svc) {
 			hosts.Or(turns.hosts)
 		}
@@ -203,6 +209,13 @@ func (b *turnBudget) keepsEnoughBeside(host uint32) bool {
 // isOverdrawnAt reports whether more hosts are unavailable than the bounds allow, in all or in a shard of one host.
 func (b *turnBudget) isOverdrawnAt(host uint32) bool {
 	return b.places < 0 || slices.ContainsFunc(b.labels, func(label *labelBudget) bool { return b.shardOf(host, label).places < 0 })
+}
+
+// sharesABoundWith reports whether any of some hosts uses up a bound that is exceeded for one host.
+func (b *turnBudget) sharesABoundWith(host uint32, others *roaring.Bitmap) bool {
+	return b.places < 0 && !others.IsEmpty() || slices.ContainsFunc(b.labels, func(label *labelBudget) bool {
+		return b.shardOf(host, label).places < 0 && len(slices.Collect(label.index.ofHost[host].among(others))) > 0
+	})
 }
 
 // neededByReaders returns those of some hosts with turns for data that a reader's shard could not spare any more.

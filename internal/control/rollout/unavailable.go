@@ -41,8 +41,12 @@ func (r *replicas) noteAdmitted(svc *state.Service, now standing) {
 
 // takenByData returns the hosts on which the turns of other services, or of the program's other tracks, may stop a program. It leaves
 // out those that the program's own turns have taken already.
-func (r *replicas) takenByData(program, asking *state.Service) *roaring.Bitmap {
-	hosts := roaring.Or(roaring.AndNot(r.restartsInTurn(program), r.asking), r.promisedToOthers(program, asking))
+func (r *replicas) takenByData(program, chooser *state.Service) *roaring.Bitmap {
+	hosts, promised := roaring.AndNot(r.restartsInTurn(program), r.asking), r.promisedToOthers(program, chooser)
+	if chooser.Name() == program.Name() { // Only its own promise is of use to a host that asks.
+		promised.AndNot(r.asking)
+	}
+	hosts.Or(promised)
 	hosts.And(roaring.AndNot(r.members, r.switching.hosts))
 	return hosts
 }

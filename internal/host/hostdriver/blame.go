@@ -18,6 +18,8 @@ import (
 //   - With one, it is that one's. Its machine then tries the fallback and takes a second look, while all else stays as it is.
 //   - With several, it is nobody's. The host opens an inquiry: one suspect stays, and the other data stands aside. Either that one fails
 //     alone, or it is cleared, and the others come back. A suspect that has once run for far longer is cleared without that.
+//   - Data is never blamed beside code that is on trial, even if that code works alone: the fault may still be the code's. The data stands
+//     aside until the code's rollout has ended, and is then tried beside whichever code is stable.
 //
 // See journal/data-services.md.
 
@@ -118,13 +120,18 @@ func (a *Agent) noteFailureToLoad(reader *service, p *api.Program, now time.Dura
 		case !reader.machine.OnTrial(p.Release):
 			data.data.fail(now, fmt.Sprintf("was not loaded by %s, which %s", reader.name, v.Failure))
 		case reader.machine.RunsAlone(p.Release) && p.Phase == api.Program_PHASE_SERVING && !data.data.standsAside:
-			q := &inquiry{suspect: suspect{service: reader, release: p.Release}, aside: []*service{data}, watch: fleet.MaxDeadline, since: now}
-			if earlier := reader.blame.inquiry; earlier != nil {
-				q.aside = append(q.aside, earlier.aside...)
-			}
-			reader.blame.inquiry = q
+			a.setAsideUntilEnding(reader, p.Release, data, now)
 		}
 	}
+}
+
+// setAsideUntilEnding keeps some data from a reader until the rollout of that reader's candidate has ended.
+func (a *Agent) setAsideUntilEnding(reader *service, candidate *api.Release, data *service, now time.Duration) {
+	q := &inquiry{suspect: suspect{service: reader, release: candidate}, aside: []*service{data}, watch: fleet.MaxDeadline, since: now}
+	if earlier := reader.blame.inquiry; earlier != nil {
+		q.aside = append(q.aside, slices.DeleteFunc(earlier.aside, func(other *service) bool { return other == data })...)
+	}
+	reader.blame.inquiry, a.dataIsStale = q, true
 }
 
 // assignFailure puts a program's failure down to something, and reports whether its own release is spared.
@@ -142,10 +149,19 @@ func (a *Agent) assignFailure(reader *service, p *api.Program, now time.Duration
 		return false
 	}
 	culprit, found := a.narrowDown(reader, suspects, time.Duration(p.FaultNs), now)
-	if found && culprit.service != reader {
+	if found && culprit.service != reader && !a.sparesBesideCandidate(reader, p, culprit, now) {
 		culprit.service.data.fail(now, why)
 	}
 	return !found || culprit.service != reader
+}
+
+// sparesBesideCandidate reports whether the one suspect that is left is data beside code on trial. It then has that data stand aside.
+func (a *Agent) sparesBesideCandidate(reader *service, p *api.Program, culprit suspect, now time.Duration) bool {
+	spared := culprit.service != reader && reader.machine.OnTrial(p.Release) && reader.machine.IsTrying(p.Release)
+	if spared {
+		a.setAsideUntilEnding(reader, p.Release, culprit.service, now)
+	}
+	return spared
 }
 
 // failFallbacks tells the data services that have just returned to good data that the program fails on that too.
@@ -276,6 +292,9 @@ func (a *Agent) standAside(data *service) {
 	data.data.standsAside = slices.ContainsFunc(a.services, func(s *service) bool {
 		return s.blame.inquiry != nil && slices.Contains(s.blame.inquiry.aside, data)
 	})
+	if assigned := data.machine.AssignedRelease(); data.data.standsAside && data.machine.IsTrying(assigned) {
+		data.data.isOrdered, data.data.turnSpentOn = false, assigned
+	}
 	if data.machine.StandAside(data.data.standsAside) {
 		data.touch()
 	}

@@ -39,10 +39,10 @@ type dataHolder struct {
 	// fresh is that of reconcile.Offer, and failed says that the latest activation has had a fault.
 	fresh, failed bool
 	standsAside   bool
-	// isOrdered says that the latest activation is the first for an assignment of the goal, and ordered is the release of the last that
-	// was. The host has decided on any other by itself: a fallback, a second look, or a return after standing aside.
-	isOrdered bool
-	ordered   *api.Release
+	// isOrdered says that the latest activation came with its assignment's turn. The host has decided on any other by itself: a fallback, a
+	// second look, or a return after standing aside. turnSpentOn is the release whose turn was last used, or given back.
+	isOrdered   bool
+	turnSpentOn *api.Release
 
 	done uint64
 	// ping is an order that is done once the readers' supervisors have done those in awaited.
@@ -128,7 +128,7 @@ func (a *Agent) orderData(s *service, order *api.SupervisorOrder) {
 	case *api.SupervisorOrder_Start:
 		if now < time.Duration(o.Start.ByNs) {
 			d.fresh = d.failed
-			d.noteWhetherOrdered(o.Start.Release, s.machine.IsAssigned(o.Start.Release))
+			d.noteWhetherOrdered(o.Start.Release, s.machine.AssignedRelease())
 			d.activate(s.name, o.Start.Program, o.Start.Release, now)
 			d.program.Candidate, d.program.Home = o.Start.Candidate, o.Start.Home
 			a.noteDataInUse(s)
@@ -145,10 +145,10 @@ func (a *Agent) orderData(s *service, order *api.SupervisorOrder) {
 	d.done, d.ping = order.Number, 0
 }
 
-func (d *dataHolder) noteWhetherOrdered(r *api.Release, isAssigned bool) {
-	isRepeat := r.Id == d.ordered.GetId() && r.Rollout == d.ordered.GetRollout()
-	if d.isOrdered = isAssigned && !isRepeat; d.isOrdered {
-		d.ordered = r
+func (d *dataHolder) noteWhetherOrdered(r, assigned *api.Release) {
+	isSpent := r.Id == d.turnSpentOn.GetId() && r.Rollout == d.turnSpentOn.GetRollout()
+	if d.isOrdered = r.Id == assigned.GetId() && !isSpent; d.isOrdered {
+		d.turnSpentOn = r
 	}
 }
 
@@ -250,7 +250,7 @@ func (a *Agent) adoptData(s *service) {
 		}
 	}
 	if d.latest != nil {
-		d.ordered = d.latest.Release
+		d.turnSpentOn = d.latest.Release
 		d.program.Candidate = true // Its machine accepts it if it has succeeded.
 		a.noteDataInUse(s)
 	}

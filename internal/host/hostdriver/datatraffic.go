@@ -86,7 +86,7 @@ func (a *Agent) assignRequests(reader *service, p *api.Program, fresh *api.Reque
 		fresh, r.held = nil, sum(r.held, fresh)
 		if traffic.Worse(pastOf(suspects), r.held, r.held) {
 			culprit, found := a.narrowDown(reader, suspects, 0, now)
-			if suspects = nil; found {
+			if suspects = nil; found && !a.sparesBesideCandidate(reader, p, culprit, now) {
 				suspects = []suspect{culprit}
 			}
 		} else if traffic.Requests(r.held) < enoughRequests && now < r.heldSince+longestHold {

@@ -57,7 +57,8 @@ func (m *Machine) needsOwnTurn(p *api.Program) bool {
 
 // hasTurnForData reports whether some data for which a program is outdated has been given a turn that still stands.
 func (m *Machine) hasTurnForData(p *api.Program) bool {
-	return p.Id != m.request.program && slices.ContainsFunc(p.Data, func(v *api.DataVersion) bool {
+	mayHaveAsked := p.Id == m.request.program || time.Duration(p.StartedNs) < m.startedAt // An earlier agent has saved no request.
+	return !mayHaveAsked && slices.ContainsFunc(p.Data, func(v *api.DataVersion) bool {
 		o := m.offer(p.Release, v.Name)
 		return o.InTurn && v.Service == o.Version.Service && v.Failure == "" && m.mustReplaceFor(p, v)
 	})
@@ -87,8 +88,8 @@ func (m *Machine) isHeldBack(p *api.Program) bool {
 	return !m.reached(m.turn.latest)
 }
 
-// IsAssigned reports whether the goal assigns this very release, and not only as a fallback.
-func (m *Machine) IsAssigned(r *api.Release) bool { return r.Id == m.assigned.Release.GetId() }
+// AssignedRelease returns what the goal assigns, whether or not the host is trying to run that. It may be nil.
+func (m *Machine) AssignedRelease() *api.Release { return m.assigned.Release }
 
 // IsToWait reports whether the leader has yet to give the host a turn for what it is assigned, or has taken that back.
 func (m *Machine) IsToWait() bool {

@@ -88,7 +88,7 @@ func (w *dataRun) checkDataReplica(h *dataHost, e world.ProgramEvent) {
 	w.counts[ReplicasStopped]++
 	h.tookTurn, h.stoppedAt = true, w.now()
 	var up []string
-	switching, isHurried := 1, h.hurriedAt == w.now()
+	switching, isHurried := []string{h.Name}, h.hurriedAt == w.now()
 	for _, other := range w.dataHosts {
 		// Which of two stops came first says nothing about which of them was hurried.
 		isHurried = isHurried || other != h && other.tookTurn && other.hurriedAt >= other.upAt
@@ -100,7 +100,7 @@ func (w *dataRun) checkDataReplica(h *dataHost, e world.ProgramEvent) {
 			up = append(up, other.Name)
 		}
 		if other.tookTurn && max(other.troubledAt, other.movedAt) < other.stoppedAt && w.now() < other.stoppedAt+servingWithin {
-			switching++
+			switching = append(switching, other.Name)
 		}
 	}
 	most := int(w.truth(leafService).Spec.Policy.MaxUnavailablePer[shardLabel].GetHosts())
@@ -114,7 +114,7 @@ func (w *dataRun) checkDataReplica(h *dataHost, e world.ProgramEvent) {
 	switch shard := fleet.ShardOf(h.Node, shardLabel); {
 	case len(up) < kept && h.servesItsShard(p.Program) && !justMoved:
 		w.violate("P3", "%s stopped its program, and left %s with %v, and not the %d replicas that it must keep", h.Name, shard, up, kept)
-	case most > 0 && switching > most && !justMoved:
-		w.violate("P3", "%s stopped its program, so that %d replicas of %s were switching, and only %d may", h.Name, switching, shard, most)
+	case most > 0 && len(switching) > most && !justMoved:
+		w.violate("P3", "%s stopped its program, so that %v of %s were switching, and only %d may", h.Name, switching, shard, most)
 	}
 }

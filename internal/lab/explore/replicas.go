@@ -20,8 +20,6 @@ type replicaWatch struct {
 	// which that was for a successor, and nothing has failed or been called off since.
 	stoppedAt map[*host]time.Duration
 	switching map[*host]bool
-	// troubledAt has the times at which a program failed on each host.
-	troubledAt map[*host][]time.Duration
 	// goesBack has the hosts on which it was for a rollback.
 	goesBack map[*host]bool
 	// lastCalls has, by release, when its rollback stops waiting for turns.
@@ -36,8 +34,7 @@ type lastCall struct {
 
 func newReplicaWatch() replicaWatch {
 	return replicaWatch{
-		stoppedAt: map[*host]time.Duration{}, switching: map[*host]bool{}, goesBack: map[*host]bool{}, troubledAt: map[*host][]time.Duration{},
-		lastCalls: map[string]lastCall{},
+		stoppedAt: map[*host]time.Duration{}, switching: map[*host]bool{}, goesBack: map[*host]bool{}, lastCalls: map[string]lastCall{},
 	}
 }
 
@@ -78,9 +75,6 @@ func (c *checker) checkReplica(h *host, e world.ProgramEvent, known *api.Goal) {
 	if calledOff := e.Change == world.IsStopped && p.Phase != api.Program_PHASE_SERVING; calledOff || e.Fails() || e.Change == world.TakesTraffic {
 		c.replicas.switching[h] = false
 	}
-	if e.Fails() {
-		c.replicas.troubledAt[h] = append(c.replicas.troubledAt[h], w.now())
-	}
 	if e.Change != world.IsStopped || p.Phase != api.Program_PHASE_SERVING || !p.Healthy || c.hasJustRecovered(h, p) {
 		return
 	}
@@ -105,11 +99,10 @@ func (c *checker) hasJustRecovered(h *host, p *world.Program) bool {
 }
 
 // isOutsideMaxUnavailable reports whether only min_healthy bounds a stop. That is so for a host that stands in for canaries, and for one
-// that has fallen back on a release by itself and now leaves it.
+// that has started an older release while it was cut off, and now leaves it.
 func (c *checker) isOutsideMaxUnavailable(h *host, p *world.Program, known *api.Goal) bool {
 	ledToIt := func(at time.Duration) bool { return at <= p.StartedAt && p.StartedAt < at+servingWithin }
-	fellBack := slices.ContainsFunc(c.replicas.troubledAt[h], ledToIt) || slices.ContainsFunc(c.cutAt[h.Name], ledToIt)
-	return fellBack || fleet.IsCanaryGroup(fleet.Assign(known, h.Node).Group)
+	return slices.ContainsFunc(c.cutAt[h.Name], ledToIt) || fleet.IsCanaryGroup(fleet.Assign(known, h.Node).Group)
 }
 
 // mayIgnoreBounds reports whether the shard has yet to come up, or a thief may have lied about it. A relay's key is enough to defeat the bounds.
