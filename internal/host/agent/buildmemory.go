@@ -23,7 +23,7 @@ const DefaultBuildMemoryDir = "/dev/shm"
 // AutoBuildMemory, as Config.BuildMemory, gives large builds memory wherever the host clearly has the room.
 const AutoBuildMemory = cache.AutoMemory
 
-// buildMemoryOptions returns the options by which the cache uses memory, and what keeps the default from working in full, or "".
+// buildMemoryOptions returns the options by which the cache uses memory, and what keeps AutoBuildMemory from working in full, or "".
 // The error says why memory that the operator has asked for cannot be used.
 func buildMemoryOptions(dataDir string, config Config) (o cache.Options, obstacle string, err error) {
 	o = cache.Options{MemoryBytes: config.BuildMemory, Memory: contain.Memory, Cores: contain.Cores()}
@@ -35,12 +35,12 @@ func buildMemoryOptions(dataDir string, config Config) (o cache.Options, obstacl
 		return o, "", err
 	}
 	o.MemoryDir = earlierBuildMemory(dataDir)
-	switch parent := cmp.Or(config.BuildMemoryDir, DefaultBuildMemoryDir); {
+	switch parent := config.BuildMemoryDir; {
 	case !o.Pin:
 		obstacle = "the agent may not lock memory: run it as root, with CAP_IPC_LOCK"
 	case os.Geteuid() != 0: // logind may delete another user's files in /dev/shm.
 		obstacle = "the agent is not root: pass --build-memory with a size"
-	case !canRunFrom(parent):
+	case parent != "" && !canRunFrom(parent):
 		obstacle = parent + " is not a memory file system that lets programs run: pass --build-memory-dir"
 	default:
 		// Most hosts never get a large build, and are left without a folder.
@@ -101,8 +101,9 @@ func openBuildMemory(dataDir string, config Config) (string, error) {
 	if !isOwnFolder(dir) {
 		return "", fmt.Errorf("%s belongs to somebody else: remove it", dir)
 	}
-	if !canRunFrom(dir) {
-		if err := unix.Mount("fleetwave", dir, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, "mode=700"); err != nil {
+	// On a mount of their own, builds take no room from programs, and nobody's remount or clean-up changes their folder.
+	if wantsMount := config.BuildMemoryDir == "" || !canRunFrom(dir); wantsMount && !isMountPoint(dir) {
+		if err := unix.Mount("fleetwave", dir, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, "mode=700,size=100%"); err != nil && !canRunFrom(dir) {
 			_ = os.Remove(dir)
 			return "", fmt.Errorf("%s is not a memory file system that lets programs run, and none can be mounted: %w", parent, err)
 		}
@@ -128,6 +129,11 @@ func isOwnFolder(dir string) bool {
 	return err == nil && info.IsDir() && int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid() && info.Mode()&0o022 == 0
 }
 
+func isMountPoint(dir string) bool {
+	var stat unix.Statx_t
+	return unix.Statx(unix.AT_FDCWD, dir, 0, 0, &stat) == nil && stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0
+}
+
 // canRunFrom reports whether a folder is in memory, and may hold programs.
 func canRunFrom(dir string) bool {
 	var stat unix.Statfs_t
@@ -140,6 +146,6 @@ func releaseBuildMemory(dataDir string) error {
 	if dir == "" {
 		return nil
 	}
-	_ = unix.Unmount(dir, unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW) // It is seldom a mount of its own.
+	_ = unix.Unmount(dir, unix.MNT_DETACH|unix.UMOUNT_NOFOLLOW) // Without root it is no mount.
 	return os.RemoveAll(dir)
 }

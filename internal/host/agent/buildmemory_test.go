@@ -2,6 +2,7 @@ package agent
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -38,7 +39,7 @@ func TestAProgramRunsFromMemoryThroughARestartAndAPowerCut(t *testing.T) {
 	}
 
 	r.powerCut()
-	check(os.RemoveAll(memory))
+	check(releaseBuildMemory(r.data))
 	r.startAgent()
 	r.await(api.Fact_KIND_HEALTHY, v2.Id)
 	wantInMemory()
@@ -74,6 +75,7 @@ func TestBuildMemoryIsNotAFolderThatOthersControl(t *testing.T) {
 		"a link":         func() { check(os.Symlink(t.TempDir(), dir)) },
 		"an open folder": func() { check(os.Mkdir(dir, 0o700)); check(os.Chmod(dir, 0o777)) },
 	} {
+		_ = unix.Unmount(dir, 0) // As root it is a mount at first.
 		check(os.Remove(dir))
 		plant()
 		if found, err := openBuildMemory(data, config); found != "" || err == nil {
@@ -96,4 +98,22 @@ func TestBuildMemoryIsMountedWhereThereIsNone(t *testing.T) {
 	if left := must(os.ReadDir(config.BuildMemoryDir)); len(left) > 0 {
 		t.Errorf("%v is left", left)
 	}
+}
+
+func TestBuildMemoryTakesNoRoomFromPrograms(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("needs root")
+	}
+	data := t.TempDir()
+	dir := must(openBuildMemory(data, Config{BuildMemory: 1}))
+	var own, shared unix.Stat_t
+	if check(errors.Join(unix.Stat(dir, &own), unix.Stat(DefaultBuildMemoryDir, &shared))); own.Dev == shared.Dev {
+		t.Errorf("%s is on the file system that programs share", dir)
+	}
+	// An agent whose data folder has been emptied finds the mount again, and does not cover it.
+	check(errors.Join(os.WriteFile(dir+"/build", nil, 0o600), os.Remove(filepath.Join(data, memoryName))))
+	if _, err := os.Stat(must(openBuildMemory(data, Config{BuildMemory: 1})) + "/build"); err != nil {
+		t.Error(err)
+	}
+	check(releaseBuildMemory(data))
 }

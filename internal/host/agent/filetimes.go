@@ -36,7 +36,9 @@ type barsSeen struct {
 func (p *swarmPayload) retimeAfterOthers(kept []string) {
 	for key := range p.wanted.Range {
 		if w := key.(wantedBuild); !slices.Contains(kept, w.build) {
-			supervisor.RetimeAfter(filepath.Join(p.servicesDir, w.service), p.Dir(w.build))
+			if held, ok := p.cache.Get(w.build); ok {
+				supervisor.RetimeAfter(filepath.Join(p.servicesDir, w.service), held.Dir())
+			}
 			if p.hasFiles(w.build) {
 				p.bars.mu.Lock()
 				p.bars.compared = append(p.bars.compared[max(0, len(p.bars.compared)-maxCompared):], fleet.BarDigest(w.build))

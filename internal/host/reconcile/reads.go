@@ -147,7 +147,8 @@ func (m *Machine) passOnData() {
 			if !isDue(p, v, o) || v.Next != nil {
 				continue
 			}
-			if ends, permitted := o.Data.permitForReader(m.now, o.Version.Release); permitted {
+			ends, permitted := o.Data.permitForReader(m.now, o.Version.Release)
+			if m.Holding(o.Version.Release.Build).Whole && m.offersAreVerified([]Offer{o}, m.now, permitted) && permitted {
 				m.order(fmt.Sprintf("give %s %s of %s", name(p.Release), name(o.Version.Release), o.Version.Service), &api.SupervisorOrder{
 					Order: &api.SupervisorOrder_ChangeData{ChangeData: &api.ChangeData{Program: p.Id, To: named(o.Version, v.Name), ByNs: int64(ends)}},
 				})

@@ -15,6 +15,7 @@ const verifiedFor = 2 * time.Second
 type verifier struct {
 	*situation
 	verifications []*verification
+	lastUsed      *verification // the one on which the last start relied
 	verifyTakes   time.Duration // how long the last verification that passed took
 }
 
@@ -29,7 +30,7 @@ type verification struct {
 	retryAt time.Duration
 }
 
-// maxVerifications is more than the releases that a goal and the memory can name.
+// maxVerifications is more than the releases that a goal and the memory can name. Each of a program's reads adds one.
 const maxVerifications = 8
 
 func (v *verifier) verificationOf(build string) *verification {
@@ -40,6 +41,7 @@ func (v *verifier) verificationOf(build string) *verification {
 }
 
 func (v *verifier) forgetVerification(c *verification) {
+	v.lastUsed = c
 	v.verifications = slices.DeleteFunc(v.verifications, func(d *verification) bool { return d == c })
 }
 
@@ -47,7 +49,8 @@ func (v *verifier) verify(build string, doubted bool, why string) {
 	c := v.verificationOf(build)
 	switch {
 	case c == nil:
-		if i := slices.IndexFunc(v.verifications, func(c *verification) bool { return !c.running }); i >= 0 && len(v.verifications) >= maxVerifications {
+		isFull := len(v.verifications) >= maxVerifications+len(v.assigned.Release.GetRun().GetReads())
+		if i := slices.IndexFunc(v.verifications, func(c *verification) bool { return !c.running }); i >= 0 && isFull {
 			v.verifications = slices.Delete(v.verifications, i, i+1)
 		}
 		c = &verification{build: build}

@@ -28,6 +28,8 @@ type reloads struct {
 	files sync.Mutex
 	// cancel ends the wait for a confirmation, by the data's name. It is guarded by supervisor.mu.
 	cancel map[string]context.CancelFunc
+	// signalled has each syscall.Signal that the program has been sent for a reload.
+	signalled sync.Map
 }
 
 var errOtherVersion = errors.New("it names another version")
@@ -76,6 +78,7 @@ func (s *supervisor) switchData(p *program, v *api.DataVersion, permitEnds time.
 	s.mu.Unlock()
 
 	build, folder := to.Release.GetBuild(), p.template.Data
+	s.retimeData(p, to)
 	err := p.showData(versionName(name, build), to.Dir)
 	inTime := s.now() < permitEnds
 	if err == nil && inTime {
@@ -218,6 +221,7 @@ func (p *program) tell(ctx context.Context, read *api.Read) (refused bool, err e
 	switch read.GetReload() {
 	case api.Read_RELOAD_SIGNAL:
 		if p.process.exited.Err() == nil {
+			p.reloads.signalled.Store(stopSignal(read.Signal), nil)
 			signalMain(p.process.pid, p.run, stopSignal(read.Signal))
 		}
 	case api.Read_RELOAD_REQUEST:

@@ -5,7 +5,7 @@ import "testing"
 func TestDataAndCodeAreBlamedApart(t *testing.T) {
 	t.Parallel()
 	total := Counts{}
-	for seed := range uint64(12) {
+	for seed := range uint64(19) {
 		report := Run(seed, Mix{Data: true}, nil)
 		for _, violation := range report.Violations {
 			t.Errorf("%s; replay with `fleetwave-lab explore --with data --seed %d`", violation, seed)

@@ -201,10 +201,11 @@ func (n *Node) command() (args, env []string) {
 		for key, value := range b.Scenario.Fleet.Labels(n.Node) {
 			args = append(args, "--label", key+"="+value)
 		}
-		args = append(args, "--build-memory-dir", n.memoryDir())
-		if memory := b.Scenario.Fleet.HostMemoryBytes(); memory > 0 {
-			args = append(args, "--build-memory", fmt.Sprint(memory))
+		memory := "auto"
+		if bytes := b.Scenario.Fleet.HostMemoryBytes(); bytes > 0 {
+			memory = fmt.Sprint(bytes)
 		}
+		args = append(args, "--build-memory-dir", n.memoryDir(), "--build-memory", memory)
 		share := max(minHostCores, hostsPerCore*runtime.NumCPU()/len(b.Nodes(scenario.Host)))
 		env = append(env, fmt.Sprintf("GOMAXPROCS=%d", min(share, maxHostCores, runtime.NumCPU())))
 	}

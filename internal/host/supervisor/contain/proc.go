@@ -22,6 +22,7 @@ type process struct {
 
 // A status is what /proc/PID/stat says of a process.
 type status struct {
+	caught uint64 // the signals that it handles, with signal 1 in the lowest bit
 	process
 	parent, group int
 	alive         bool // false for a zombie, and for a process that does not exist
@@ -47,15 +48,16 @@ func completely(list func() []int) (pids []int, complete bool) {
 
 func statusOf(pid int) status {
 	// These are the positions after the name, which may hold any characters.
-	const state, parent, group, threads, started = 0, 1, 2, 17, 19
+	const state, parent, group, threads, started, caught = 0, 1, 2, 17, 19, 31
 	text := noteLack(os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid)))
 	fields := strings.Fields(string(text[bytes.LastIndexByte(text, ')')+1:]))
-	if len(fields) <= started {
+	if len(fields) <= caught {
 		return status{}
 	}
 	s := status{process: process{pid, fields[started]}}
 	s.parent, _ = strconv.Atoi(fields[parent])
 	s.group, _ = strconv.Atoi(fields[group])
+	s.caught, _ = strconv.ParseUint(fields[caught], 10, 64)
 	// A process is shown as a zombie as soon as its first thread has ended, though others may still run.
 	threadCount, _ := strconv.Atoi(fields[threads])
 	s.alive = !strings.ContainsAny(fields[state], "ZX") || threadCount > 1
