@@ -37,3 +37,17 @@ On a busy branch two kinds of late fix were missed that a round could have reach
 - A revert that was held up, as by an earlier culprit's, was pushed on the strength of a round from long before. Once the branch has moved on for two minutes, or for the time of a build, it now takes another round.
 
 No commit is reverted while a rollout has it, either. The tests are `TestEachNewCommitThatTouchesACulpritsFilesPutsItsRevertOff` and `TestARevertThatWasHeldUpTakesAnotherRoundOnABusyBranch`.
+
+## A fix in other files during the last round: tried, and failed
+
+We built the only rule that prevents it: push a revert only onto a tip that its last round has reached, however busy the branch is. In the leader's tests, with builds that take no time, a bake of 5 s and a commit every 3 s:
+
+| Rule | The true culprit |
+|---|---|
+| As it is | was reverted after 109 s, and five lost rounds. |
+| Only onto a tried tip | was not reverted in 20 minutes, after 66 lost rounds. |
+
+So that rule ends unattended reverts on a busy branch, and it was not kept. At the moment of the push, the newest commit is the fix in one history and is not in the other, and nothing has yet run that tells them apart.
+
+What is left to try is a repair. One more round after the revert could compare its parent with it, and land the commit again if the parent passes. That needs rounds for a commit that has left the line, and was not built.
+Meanwhile no host is affected, since the commit was held, and its author is told of the revert.

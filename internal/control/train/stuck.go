@@ -81,8 +81,6 @@ func (s stuckCanaries) which(are func(stuckCanary) bool) *roaring.Bitmap {
 	return hosts
 }
 
-func (s stuckCanaries) all() *roaring.Bitmap { return s.which(func(stuckCanary) bool { return true }) }
-
 func (s stuckCanaries) resting(now time.Duration) *roaring.Bitmap {
 	return s.which(func(c stuckCanary) bool { return now < c.restingUntil })
 }
@@ -91,10 +89,12 @@ func (s stuckCanaries) dead() *roaring.Bitmap {
 	return s.which(func(c stuckCanary) bool { return c.runs >= judge.MaxCancelledRuns })
 }
 
-// preferring returns some hosts without others, unless none would be left.
-func preferring(hosts, without *roaring.Bitmap) *roaring.Bitmap {
-	if rest := roaring.AndNot(hosts, without); !rest.IsEmpty() {
-		return rest
+// leastAmong returns those of some hosts that are not stuck, or else those that can at least fetch a build, or else all.
+func (s stuckCanaries) leastAmong(hosts *roaring.Bitmap) *roaring.Bitmap {
+	for _, isWorse := range []func(stuckCanary) bool{func(stuckCanary) bool { return true }, func(c stuckCanary) bool { return c.lackedBuild }} {
+		if rest := roaring.AndNot(hosts, s.which(isWorse)); !rest.IsEmpty() {
+			return rest
+		}
 	}
 	return hosts
 }

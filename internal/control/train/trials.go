@@ -54,7 +54,7 @@ func (k *Canaries) trialOf(svc *state.Service, job judge.Job, available []*canar
 			return nil, nil
 		}
 	}
-	able := preferring(k.trusted(), k.stuck.all()) // The sides start together, so one host that cannot fetch would hold up both.
+	able := k.stuck.leastAmong(k.trusted()) // The sides start together, so one host that cannot fetch would hold up both.
 	eligible := able
 	if job.Round.Built == nil || len(sides) == 0 || eligible.IsEmpty() || slices.ContainsFunc(sides, notReady) || slices.ContainsFunc(svc.CurrentCanaryRuns(), isRunning) {
 		return nil, nil
