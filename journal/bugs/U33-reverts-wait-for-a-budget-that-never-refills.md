@@ -16,7 +16,7 @@ The budget does not hold back a branch on which nothing but reverts has been mer
 
 ## Cost
 
-More builds for each commit, in the time after the last merge. On a branch that stays busy and rough, reverts still wait for the budget, and more than four culprits that are held together are still tried one round at a time.
+More builds after the last merge: on three seeds of the simulated day `rough`, 1.64 to 1.91 for each commit, against 1.58 to 1.75. Commits shipped just as fast there, and 2 of the 54 culprits were reverted, against 1. On a branch that stays busy and rough, reverts still wait for the budget, and more than four culprits that are held together are still tried one round at a time.
 
 ## Test
 

@@ -15,9 +15,11 @@ func TestBugU22ASquashThatRepeatsAHeldEditIsBuiltWithoutIt(t *testing.T) {
 	w.git("checkout", "main")
 	held := w.job(w.change("limit.txt", "new")).Culprit
 	w.git("merge", "--squash", "topic")
-	squash := w.commit("The feature")
+	w.commit("The feature")
+	tip := w.change("d.txt", "later")
 
-	if _, err := w.mirror(w.builder(Config{})).without(t.Context(), w.service.Source, squash, []*api.Change{held}); err == nil {
+	m := w.mirror(w.builder(Config{}))
+	if _, err := m.without(t.Context(), w.service.Source, tip, []*api.Change{held}); err == nil {
 		t.Error("the feature is built with the old limit, which its author had changed")
 	}
 }
