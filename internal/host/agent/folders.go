@@ -67,6 +67,9 @@ func (l *loop) adoptFolders(service string, programs []*api.Program) {
 		if data := p.GetRelease().GetRun().GetData(); l.Volumes != nil && data != "" && p.Pid != 0 {
 			go func() { l.warnUnrecorded(l.Volumes.Adopt(service, data)) }()
 		}
+		if run := p.GetRelease().GetRun(); l.Volumes != nil && len(run.GetMounts()) > 0 && p.Pid != 0 {
+			go func() { l.warnUnrecorded(l.Volumes.CheckMounts(service, run)) }()
+		}
 	}
 }
 

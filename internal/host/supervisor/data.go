@@ -134,17 +134,32 @@ func changeOwner(dir string, isFormer func(uint32) bool, user, group int) error 
 		return err
 	}
 	defer root.Close()
-	err = fs.WalkDir(root.FS(), ".", func(path string, _ fs.DirEntry, err error) error {
-		if err != nil || path == "." || path == handOverMark {
+	var walk func(dir string) error
+	walk = func(dir string) error { // fs.WalkDir refuses a name that is not UTF-8.
+		folder, err := root.Open(dir)
+		if err != nil {
 			return err
 		}
-		info, err := root.Lstat(path)
-		if err != nil || !isFormer(ownerOf(info)) {
+		names, err := folder.Readdirnames(0)
+		if folder.Close(); err != nil {
 			return err
 		}
-		return root.Lchown(path, user, group)
-	})
-	if err != nil {
+		for _, name := range names {
+			path := filepath.Join(dir, name)
+			info, err := root.Lstat(path)
+			if err == nil && path != handOverMark && isFormer(ownerOf(info)) {
+				err = root.Lchown(path, user, group)
+			}
+			if err == nil && info.IsDir() {
+				err = walk(path)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	if err := walk("."); err != nil {
 		return err
 	}
 	return root.Lchown(".", user, group)

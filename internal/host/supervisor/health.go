@@ -104,7 +104,7 @@ func (p *program) markReady(now time.Duration, skipped error) {
 func (p *program) setUnchecked(why error) {
 	p.status.Unchecked, p.status.WhyUnchecked = why != nil, ""
 	if why != nil {
-		p.status.WhyUnchecked = why.Error()
+		p.status.WhyUnchecked = asText(why.Error())
 	}
 }
 

@@ -98,7 +98,7 @@ func (s *supervisor) switchData(p *program, v *api.DataVersion, permitEnds time.
 		proto.Merge(v, to)
 		if v.FormerBuilds = former; err != nil {
 			p.stopWaitingFor(name)
-			v.Failure, v.HostFault = "could not be given the files: "+err.Error(), true
+			v.Failure, v.HostFault = "could not be given the files: "+asText(err.Error()), true
 			return
 		}
 		s.beginReload(p, v, interrupts)
@@ -178,7 +178,7 @@ func (s *supervisor) endReload(ctx context.Context, p *program, v *api.DataVersi
 			return
 		}
 		if v.Loading = false; err != nil {
-			v.Failure = p.template.secrets.Hide(err.Error())
+			v.Failure = asText(p.template.secrets.Hide(err.Error()))
 		} else {
 			v.ConfirmedNs, v.FormerBuilds = int64(s.now()), nil
 		}

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -26,6 +27,8 @@ var logins = regexp.MustCompile(`^\.(ssh/.*|viminfo|lesshst|[a-z]+_history|bashr
 
 // KeepsHome reports whether a service's home is data on this host. It first records a former home that has files.
 func (k *Keeper) KeepsHome(service string, former *api.FormerHome) bool {
+	k.shareAccountHome(service)
+	defer k.shareAccountHome(service)
 	if former.GetUnseen() && !isFile(k.accountHomeFile(service)) {
 		if home := k.formerAccountHome(former.User); home.HasFiles() {
 			_ = recordFolder(home.Path, k.accountHomeFile(service)) // findDataHome refuses a start without the record.
@@ -54,6 +57,8 @@ type FormerHome struct {
 	Path string
 	// isAccounts is set for the home of one of the machine's users, which has other people's files too.
 	isAccounts bool
+	// onlyOf is the user whose files count, if the home itself is somebody else's.
+	onlyOf *uint32
 	// agents are the agent's own folders, which may lie in there.
 	agents []string
 }
@@ -68,6 +73,27 @@ func AccountHome(name string) FormerHome {
 	return homeOwnedBy(account.HomeDir, id)
 }
 
+// usedAccountHome is AccountHome, but also takes a home that is somebody else's. Packages often give their user a home that belongs to
+// root, with a group or a folder for that user.
+func usedAccountHome(name string) FormerHome {
+	account, err := user.Lookup(name)
+	if err != nil {
+		return FormerHome{}
+	}
+	id, _ := strconv.Atoi(account.Uid)
+	return homeUsedBy(account.HomeDir, id)
+}
+
+func homeUsedBy(path string, id int) FormerHome {
+	info, err := os.Stat(path)
+	if err != nil || int(ownerOf(info)) == id || info.Mode()&fs.ModeSticky != 0 {
+		return homeOwnedBy(path, id)
+	}
+	home := homeOwnedBy(path, int(ownerOf(info)))
+	home.onlyOf = new(uint32(id))
+	return home
+}
+
 func homeOwnedBy(path string, id int) FormerHome {
 	path, _ = filepath.EvalSymlinks(path)
 	if info, err := os.Stat(path); err != nil || int(ownerOf(info)) != id || path == "/" || !filepath.IsAbs(path) {
@@ -79,7 +105,7 @@ func homeOwnedBy(path string, id int) FormerHome {
 // formerAccountHome returns the home of a run.user or, under an agent without root, the agent's own.
 func (k *Keeper) formerAccountHome(name string) (home FormerHome) {
 	if name != "" {
-		home = AccountHome(name)
+		home = usedAccountHome(name)
 	} else if UsersDir(k.DataDir) == "" {
 		home = homeOwnedBy(os.Getenv("HOME"), os.Geteuid())
 	}
@@ -109,11 +135,12 @@ func (h FormerHome) HasFiles() (found bool) {
 		switch {
 		case errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR):
 		case err == nil && path == ".":
-			owner = ownerOf(info)
+			owner = *cmp.Or(h.onlyOf, new(ownerOf(info)))
 		case slices.Contains(caches, path) || slices.Contains(h.agents, filepath.Join(h.Path, path)):
 			if entry.IsDir() {
 				return fs.SkipDir
 			}
+		case h.onlyOf != nil && (err != nil || ownerOf(info) != *h.onlyOf):
 		case err != nil || h.isKept(path, info, owner):
 			found = true
 			return fs.SkipAll

@@ -102,3 +102,36 @@ func TestAnAgentWithoutRootTakesItsOwnHomeOverOnlyForAServiceThatHadIt(t *testin
 		t.Errorf("that it is kept is not %v", rootless)
 	}
 }
+
+func TestAUsersFilesCountInAHomeThatIsRoots(t *testing.T) {
+	needRoot(t)
+	const user = 1234
+	home := writeOrders(t, t.TempDir())
+	if homeUsedBy(home, user).HasFiles() {
+		t.Error("root's file counts")
+	}
+	if do(t, os.Chown(writeOrders(t, home+"/db")+"/orders", user, user)); !homeUsedBy(home, user).HasFiles() {
+		t.Error("the user's does not")
+	}
+}
+
+func TestTheHomeOfAMachinesUserOutlivesANewIdentityFolder(t *testing.T) {
+	needRoot(t)
+	k, home := newKeeper(t), writeOrders(t, t.TempDir())
+	find := func() string {
+		k.KeepsHome("db", nil)
+		found, err := k.Find("db", &api.Run{User: "root"}, api.Run_HOME_DATA, true)
+		do(t, err)
+		return found.Home
+	}
+	do(t, recordFolder(home, k.accountHomeFile("db")))
+	find()
+	if empty(t, k.IdentityDir); find() != home {
+		t.Fatalf("the program gets %s", find())
+	}
+	// An operator moves the files to the service's own home.
+	own := writeOrders(t, k.usualHome(k.keepIDs("db")))
+	if do(t, os.Remove(k.accountHomeFile("db"))); find() != own {
+		t.Errorf("after the move the program gets %s", find())
+	}
+}

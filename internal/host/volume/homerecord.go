@@ -6,6 +6,8 @@ import (
 	"os"
 	"os/user"
 	"path/filepath"
+
+	"github.com/fleetwave/fleetwave/internal/support/atomicfile"
 )
 
 // A home that is data is recorded beside the identity before a program gets it, as a run.data folder is, and no program starts without it.
@@ -18,6 +20,25 @@ func (k *Keeper) homeFile(id uint32) string { return HomeIn(UsersDir(k.recordsDi
 
 func (k *Keeper) accountHomeFile(service string) string {
 	return filepath.Join(k.recordsDir(), "homes", service)
+}
+
+// shareAccountHome lets the record of an account's home outlive the identity folder, which is emptied when a host enrols again. The homes
+// have a link to the folder. The record is made again from that, unless the service has since got files in a home of its own.
+func (k *Keeper) shareAccountHome(service string) {
+	file, link := k.accountHomeFile(service), filepath.Join(k.homesDir(), ".accounts", service)
+	if known, _ := readRecord(file); known != nil {
+		if atomicfile.EnsureDir(k.homesDir(), 0o711) == nil && atomicfile.EnsureDir(filepath.Dir(link), 0o700) == nil {
+			setLink(link, known.Path)
+		}
+	} else if path, err := os.Readlink(link); err == nil && !isFile(file) {
+		id := k.keepIDs(service)
+		hasOwnHome := isUsed(k.usualHome(id)) || isFile(volume{k, service, namedHome}.recordFile())
+		if hasOwnHome || !isUsed(path) {
+			_ = os.Remove(link)
+		} else if recordFolder(path, file) != nil {
+			k.unrecorded.Store(service, path) // findDataHome refuses a start without the record.
+		}
+	}
 }
 
 // findDataHome returns a service's home, and the file that says as which user it was last used.
@@ -54,12 +75,12 @@ func (k *Keeper) findAccountHome(service, userName string, id uint32) (string, e
 	if lack := known.lackOf(describe(known.Path)); lack != "" {
 		return "", errLacks(known, lack, file)
 	}
-	wanted := fmt.Sprint(cmp.Or(id, uint32(os.Geteuid())))
+	wanted, isListedHome := fmt.Sprint(cmp.Or(id, uint32(os.Geteuid()))), false
 	if account, err := user.Lookup(userName); userName != "" && err == nil {
-		wanted = account.Uid
+		wanted, isListedHome = account.Uid, isSameFile(account.HomeDir, known.Path)
 	}
 	info, err := os.Stat(known.Path)
-	if err != nil || fmt.Sprint(ownerOf(info)) != wanted {
+	if err != nil || fmt.Sprint(ownerOf(info)) != wanted && !isListedHome {
 		return "", cmp.Or(err, fmt.Errorf("%s is another user's: keep run.user or, as root on the drained host, copy the service's files into %s and run `rm %s`",
 			known.Path, k.usualHome(id), file))
 	}

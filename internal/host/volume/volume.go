@@ -55,6 +55,9 @@ func UsersDir(dataDir string) string {
 // Find returns the folders for a program, or says why it must not start. If no program of the service is running, folders that lie
 // inside the agent's data folder are moved out of it.
 func (k *Keeper) Find(service string, run *api.Run, home api.Run_Home, idle bool) (found Folders, err error) {
+	if err := k.CheckMounts(service, run); err != nil {
+		return Folders{}, err
+	}
 	firstID := k.keepIDs(service)
 	switch {
 	case home == api.Run_HOME_DATA:
