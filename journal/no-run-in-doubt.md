@@ -26,6 +26,7 @@ The host says so with the existing fact `RUN_LOST`, because a relay of 0.5.0 doe
 
 `resolve` is not refused meanwhile. A person can answer and leave, and the next run starts by itself.
 
-## What is left
+## Work in the background
 
-A process that the command leaves behind, and that then fails, still counts as success.
+The supervisor reaps the processes that a command leaves behind, so it knows how they end. If one fails after the command has exited, the run has failed. To ask whenever anything is left behind would have broken runs that the manual allows.
+A process that ends by SIGTERM, SIGINT or SIGHUP does not count, since that is how a script stops a tunnel. The supervisor cannot see a child that the command has reaped itself, or one in a container or under an earlier supervisor.

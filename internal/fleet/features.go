@@ -15,10 +15,11 @@ type Feature struct {
 	Vital bool
 }
 
-// These features come with an order, and not with a file.
+// These features come with an order or with the agent, and not with a file.
 var (
-	Drains   = Feature{Name: "a drain", Series: "0.5"}
-	Restarts = Feature{Name: "a restart", Series: "0.5"}
+	OwnTemporaryFolders = Feature{Name: "a service's own /tmp", Series: "0.5"}
+	Drains              = Feature{Name: "a drain", Series: "0.5"}
+	Restarts            = Feature{Name: "a restart", Series: "0.5"}
 )
 
 // NewestFeatureSeries is the latest Series of any feature.

@@ -1,18 +1,23 @@
 package supervisor
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 )
 
 // endSingleRun follows the exit with 0 of a command with run.once. It is done once the processes that it left have followed, within one
-// drain. Until then they may be doing its work, and get no signal.
+// drain and without a failure. Until then they may be doing its work, and get no signal.
 func (s *supervisor) endSingleRun(p *program) {
 	ctx, cancel := withRunningTimeout(p.wanted, p.drainLimit())
 	defer cancel()
-	switch {
-	case p.process.awaitGone(ctx):
+	gone := p.process.awaitGone(ctx)
+	switch failure := contain.LateFailure(p.process.container); {
+	case gone && failure != nil:
+		s.fail(p, api.Program_FAULT_CRASHED, fmt.Errorf("exited with status 0, but left a process in the background that %w", failure))
+	case gone:
 		s.logf(p, "is done")
 		s.update(func() { p.status.Done = true })
 	case p.wanted.Err() != nil:

@@ -36,3 +36,20 @@ func TestASingleRunIsStoppedAtItsDeadlineWithoutAnOrder(t *testing.T) {
 	r.awaitLogTimes("is out of time", 1)
 	r.awaitLogTimes("signalled", 1)
 }
+
+func TestASingleRunFailsIfAProcessThatItLeftFails(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_NONE)
+	r.run.Once, r.run.DrainMs = true, time.Hour.Milliseconds()
+	id := r.start([]string{"sh", "-c", "(while kill -0 $$; do sleep 0.05; done; exit 3) &"})
+	if p := r.awaitFault(id, api.Program_FAULT_CRASHED, "in the background that exited with status 3"); p.Done {
+		t.Error("it counts as done")
+	}
+}
+
+func TestASingleRunMayStopAHelperAsItEnds(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_NONE)
+	r.run.Once, r.run.DrainMs = true, time.Hour.Milliseconds()
+	if p := r.await(r.start([]string{"sh", "-c", "sleep 600 & kill $!"}), api.Program_PHASE_ENDED); !p.Done {
+		t.Errorf("it ended as {%v}", p)
+	}
+}

@@ -15,7 +15,7 @@ import (
 
 // giveTemporaryFolders empties the service's /tmp if no program of it is running, as after a reboot. Its /var/tmp is never emptied.
 func (s *supervisor) giveTemporaryFolders(p *program) error {
-	if !hasOwnUser(p.order) || p.order.Home == api.Run_HOME_UNSPECIFIED {
+	if !hasOwnUser(p.order) || p.order.Home == api.Run_HOME_UNSPECIFIED || s.needsSharedFolders(p) {
 		return nil
 	}
 	s.mu.Lock()
@@ -35,6 +35,16 @@ func (s *supervisor) giveTemporaryFolders(p *program) error {
 	}
 	p.template.OwnFolders = map[string]string{"/tmp": filepath.Join(parent, "tmp"), "/var/tmp": filepath.Join(parent, "var-tmp")}
 	return nil
+}
+
+// needsSharedFolders reports whether a program's health command could come to run under a supervisor that shows it the machine's
+// folders. The program must then have those too, unless the service may have files in its own already.
+func (s *supervisor) needsSharedFolders(p *program) bool {
+	if !p.order.MayLoseOwnFolders || len(p.run.GetHealth().GetCommand()) == 0 {
+		return false
+	}
+	_, err := os.Lstat(filepath.Join(s.disposablesDir(p.order), "var-tmp"))
+	return err != nil
 }
 
 // makeTemporary makes a folder that belongs to root, and that only the service's group can enter. It writes nothing that is already so.

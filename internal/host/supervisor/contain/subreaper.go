@@ -84,6 +84,8 @@ type tree struct {
 	// known is the processes that were last listed. One that has lost both its mark and its parent is still among them.
 	// It is guarded by runtime.mu.
 	known []process
+	// lateFailure is how an orphan has failed after the first process had exited, or zero. It is guarded by runtime.mu too.
+	lateFailure unix.WaitStatus
 }
 
 func (r *subreaper) Start(cmd *exec.Cmd) (_ Container, err error) {
@@ -127,8 +129,11 @@ func (r *subreaper) reapOrphans() (living []status) {
 				living = append(living, s)
 			default:
 				// Its own children may have been adopted since the list was read.
-				reaped, _ := unix.Wait4(pid, nil, unix.WNOHANG, nil)
-				again = again || reaped == pid
+				var how unix.WaitStatus
+				if reaped, _ := unix.Wait4(pid, &how, unix.WNOHANG, nil); reaped == pid {
+					again = true
+					r.noteEnd(s, how)
+				}
 			}
 		}
 	}
