@@ -1405,9 +1405,11 @@ type StartProgram struct {
 	// The release has yet to succeed.
 	Candidate bool `protobuf:"varint,640,opt,name=candidate,proto3" json:"candidate,omitempty"`
 	// With run.once: when the supervisor is to stop the program, if no order has done so.
-	StopAtNs      int64 `protobuf:"varint,12100,opt,name=stop_at_ns,json=stopAtNs,proto3" json:"stop_at_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StopAtNs int64 `protobuf:"varint,12100,opt,name=stop_at_ns,json=stopAtNs,proto3" json:"stop_at_ns,omitempty"`
+	// A rollback of the agent may bring a supervisor that does not know a program's own temporary folders.
+	MayLoseOwnFolders bool `protobuf:"varint,12101,opt,name=may_lose_own_folders,json=mayLoseOwnFolders,proto3" json:"may_lose_own_folders,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StartProgram) Reset() {
@@ -1586,6 +1588,13 @@ func (x *StartProgram) GetStopAtNs() int64 {
 		return x.StopAtNs
 	}
 	return 0
+}
+
+func (x *StartProgram) GetMayLoseOwnFolders() bool {
+	if x != nil {
+		return x.MayLoseOwnFolders
+	}
+	return false
 }
 
 type SecretVariable struct {
@@ -2789,7 +2798,7 @@ const file_host_proto_rawDesc = "" +
 	"\x11settings_revision\x18\x03 \x01(\x04R\x10settingsRevision\"F\n" +
 	"\aMakeWay\x12\x13\n" +
 	"\x05by_ns\x18\x01 \x01(\x03R\x04byNs\x12&\n" +
-	"\x0fhold_clients_ms\x18\x02 \x01(\x03R\rholdClientsMs\"\x9b\a\n" +
+	"\x0fhold_clients_ms\x18\x02 \x01(\x03R\rholdClientsMs\"\xcd\a\n" +
 	"\fStartProgram\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x13\n" +
@@ -2813,7 +2822,8 @@ const file_host_proto_rawDesc = "" +
 	"\x04data\x18\xccS \x03(\v2\x19.fleetwave.v1.DataVersionR\x04data\x12\x1d\n" +
 	"\tcandidate\x18\x80\x05 \x01(\bR\tcandidate\x12\x1d\n" +
 	"\n" +
-	"stop_at_ns\x18\xc4^ \x01(\x03R\bstopAtNs\x1a6\n" +
+	"stop_at_ns\x18\xc4^ \x01(\x03R\bstopAtNs\x120\n" +
+	"\x14may_lose_own_folders\x18\xc5^ \x01(\bR\x11mayLoseOwnFolders\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a>\n" +

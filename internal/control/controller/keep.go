@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -30,7 +31,7 @@ func (c control) Keep(ctx context.Context, req *api.KeepRequest) (*api.GetServic
 		}
 		req.LastGoal = nil // A repeat of the order may bring a newer one.
 	}
-	if err := termOf(ctx).checkLastGoal(cmd); err != nil {
+	if err := termOf(ctx).checkLastGoal(ctx, cmd); err != nil {
 		return nil, refusal(err)
 	}
 	return orderThenRead(ctx, cmd, func(t *term, _ state.Result) (*api.GetServiceResponse, uint64, error) {
@@ -42,10 +43,13 @@ func (c control) Keep(ctx context.Context, req *api.KeepRequest) (*api.GetServic
 	})
 }
 
-func (t *term) checkLastGoal(keep *api.Command) error {
-	t.machine.Lock()
-	defer t.machine.Unlock()
-	return t.leader.CheckLastGoal(keep)
+// checkLastGoal first gives the stores time to connect to a new leader, since they may have the chosen build, or bars that the goal lacks.
+func (t *term) checkLastGoal(ctx context.Context, keep *api.Command) (refused error) {
+	err := t.awaitDurable(ctx, func() bool {
+		refused = t.leader.CheckLastGoal(keep)
+		return !t.leader.IsNew() || t.leader.AnyStoreConnected()
+	})
+	return cmp.Or(err, refused)
 }
 
 func (t *term) mayHaveLost(service string) bool {

@@ -186,3 +186,20 @@ func TestAChoiceAtKeepThatTakesHostsOffALostHotfixLeavesTheServiceFrozen(t *test
 	l.Must(keepOf(restoredAfter(l, func() { shipHotfix(l, "fix") }), &api.KeepRequest{Recorded: true, Thaw: true}))
 	wantFrozenFor(l, "off the hotfix")
 }
+
+func TestARunThatARestoreHasInterruptedMayStillBeAtWork(t *testing.T) {
+	for _, hasGoal := range []bool{true, false} {
+		l := newMigrations(t)
+		l.Merge("b")
+		l.Built("b")
+		permitted(l, "b")
+		last := restoredAfter(l, func() {})
+		if !hasGoal {
+			last = nil
+		}
+		keptAndThawed(about(l, migrations), last)
+		if run := l.Svc().SingleRun; run.OverByFleetMs <= l.Now().FleetMs || run.HostNumber != 1 {
+			t.Errorf("the run is %v", run)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package track
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -221,7 +222,7 @@ func (tr Editor) endSingleRun(ending *api.Ending) {
 	case ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED:
 		run.Result, run.OverByFleetMs = api.SingleRun_RESULT_DONE, 0
 	case ending.Cause == api.Cause_CAUSE_RUN_FAILED:
-		run.Result = api.SingleRun_RESULT_FAILED // Processes that it has left may still be saving.
+		run.Result, run.OverByFleetMs = api.SingleRun_RESULT_FAILED, 0
 	default:
 		run.Result = api.SingleRun_RESULT_UNKNOWN
 	}
@@ -237,11 +238,12 @@ func (tr Editor) LoseRuns(last *api.SingleRun) {
 	if last.GetResult() == api.SingleRun_RESULT_DONE && !last.Lost {
 		tr.noteDone(&api.Release{Build: last.Build, Commit: last.Commit})
 	}
+	atWork := cmp.Or(last, tr.SingleRun)
 	tr.SingleRun = &api.SingleRun{
 		Id: tr.NewRolloutID("lost runs"), Lost: true, Result: api.SingleRun_RESULT_UNKNOWN, Build: last.GetBuild(), Commit: last.GetCommit(),
 	}
-	if last.GetOverByFleetMs() != 0 { // The fleet's clock has gone back with the record, so its time begins anew.
-		tr.SingleRun.Host, tr.SingleRun.HostNumber, tr.SingleRun.OverByFleetMs = last.Host, last.HostNumber, tr.overBy(last.AllowedMs, tr.Spec.Run)
-		tr.SingleRun.AllowedMs = last.AllowedMs
+	if atWork.GetOverByFleetMs() != 0 { // The fleet's clock has gone back with the record, so its time begins anew.
+		tr.SingleRun.Host, tr.SingleRun.HostNumber, tr.SingleRun.AllowedMs = atWork.Host, atWork.HostNumber, atWork.AllowedMs
+		tr.SingleRun.OverByFleetMs = tr.overBy(atWork.AllowedMs, tr.Spec.Run)
 	}
 }

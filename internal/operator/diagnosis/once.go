@@ -15,7 +15,7 @@ func unresolvedRun(s *api.ServiceStatus) []Problem {
 	if s.Rollout.GetId() == run.Id && s.Rollout.Ending != nil {
 		what = s.Rollout.Ending.Reason
 	}
-	if run.OverByFleetMs != 0 && run.Result == api.SingleRun_RESULT_UNKNOWN {
+	if run.OverByFleetMs != 0 {
 		what += ". Its program may still be at work, and the next run waits until that has gone"
 	}
 	if run.Host != "" {
