@@ -9,8 +9,8 @@
 **Fix.** The goal says whether a floor holds. If none did, the floor is at the commit that hosts run.
 To go by the bars alone was the first idea, but an abort bars nothing, and its commit could then have shipped without its fix.
 
-**What is left.** The floor is still at the head after a goal of 0.3.0, or if no builder has reported the hosts' commit by the time of `keep`.
+If no builder has reported the hosts' commit by the time of `keep`, the floor follows the head until one does, and then stays at that commit. A rollback or a force push meanwhile keeps it at the head.
 
 **Cost.** A force push that sets a floor makes a new goal.
 
-**Test.** `TestAfterKeepACommitMayShipWithoutTheHeadUnlessAFloorWasLost`.
+**Test.** `TestAfterKeepACommitMayShipWithoutTheHeadUnlessAFloorWasLost`, `TestAfterKeepTheFloorStopsAtTheHostsCommitOnceThatIsReported`.

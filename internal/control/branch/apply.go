@@ -119,7 +119,7 @@ func (br Editor) Follow(record *api.ServiceRecord) {
 // Clear forgets the commits, the builds and the canaries of a service that is being deleted. Its bars stay.
 func (br Editor) Clear() {
 	br.Builds, br.Hotfixes, br.FrozenBecause = nil, nil, ""
-	br.Commits, br.DroppedHolds, br.Head, br.Next = nil, nil, "", nil
+	br.Commits, br.DroppedHolds, br.Head, br.Next, br.FloorCommit = nil, nil, "", nil, ""
 	br.endWaitForTip()
 	br.ShippedSeq, br.ThawedSeq, br.FloorSeq, br.FloorSettlesMs, br.UnreadSinceMs = 0, 0, 0, 0, 0
 	br.CanaryGroups, br.CanaryRounds, br.DoubtedHosts, br.Incidents = nil, nil, nil, nil

@@ -163,6 +163,7 @@ func (br Editor) observeCommits(seen *api.ObserveCommitsRequest) error {
 		}
 		br.Commit(seq).RunDoubt = br.doubtAbout(br.Commit(seq))
 		br.Head, br.seqOf[c.Id] = c.Id, seq
+		br.stopFloorAt(br.Commit(seq))
 		br.completeCutMerge(br.Commit(seq))
 		br.recogniseProposals(br.Commit(seq))
 		br.noteReverts(br.Commit(seq))

@@ -61,6 +61,7 @@ func (br Editor) raiseFloor() bool {
 
 // StartFloor follows an order or a verdict that has stopped a new build and frozen the service.
 func (br Editor) StartFloor() {
+	br.FloorCommit = ""
 	for _, gate := range br.Stages {
 		for _, w := range gate.Waiting {
 			w.PassesFloor = false
@@ -68,6 +69,13 @@ func (br Editor) StartFloor() {
 	}
 	if br.Spec.Source != nil {
 		br.FloorSettlesMs, br.UnreadSinceMs = untilThawed, 0
+	}
+}
+
+// stopFloorAt takes each commit that a builder reports. The commits after FloorCommit are new indeed, and the head is no more likely a fix than any.
+func (br Editor) stopFloorAt(c *api.Commit) {
+	if c.Id == br.FloorCommit {
+		br.FloorCommit, br.FloorSeq, br.FloorSettlesMs, br.UnreadSinceMs = "", c.Seq, 0, 0
 	}
 }
 

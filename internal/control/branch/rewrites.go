@@ -30,7 +30,7 @@ func (br Editor) dropAfter(fork string, ofOtherSource bool) (needed []*api.Commi
 	for _, c := range dropped {
 		c.Dropped, c.DroppedAfterSeq, c.OfOtherSource = true, br.Commits[len(br.Commits)-1].Seq, ofOtherSource
 	}
-	br.Head, br.Next = fork, nil
+	br.Head, br.Next, br.FloorCommit = fork, nil, ""
 	br.forgetDroppedReverts()
 	return needed
 }

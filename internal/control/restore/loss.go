@@ -187,7 +187,10 @@ func (k Keeper) startFloorAfterLoss(last *api.Goal, rolledBack bool) {
 	if kept := k.CommitByID(k.Stable().GetCommit()); hadNoFloor && !rolledBack && kept != nil && !kept.Dropped && isOnHosts(last, kept) {
 		k.FloorSeq = max(k.FloorSeq, kept.Seq) // The later ones are new indeed, and the head is no more likely a fix than any.
 	} else {
-		k.editBranch().StartFloor()
+		isYetToBeReported := hadNoFloor && !rolledBack && !k.FloorAwaitsThaw() && kept == nil && k.Stable().GetCommit() == stableIn(last, 0).GetCommit()
+		if k.editBranch().StartFloor(); isYetToBeReported {
+			k.FloorCommit = k.Stable().GetCommit()
+		}
 	}
 	for _, w := range sound {
 		w.PassesFloor = true

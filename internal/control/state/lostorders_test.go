@@ -203,3 +203,19 @@ func TestARunThatARestoreHasInterruptedMayStillBeAtWork(t *testing.T) {
 		}
 	}
 }
+
+func TestAfterKeepTheFloorStopsAtTheHostsCommitOnceThatIsReported(t *testing.T) {
+	id := func(word string) string { return BuildID(word)[:40] }
+	for _, rolledBack := range []bool{false, true} {
+		l := New(t, 1, nil)
+		shipCommit(l, "base")
+		kept(l, restoredAfter(l, func() { shipCommit(l, "live") }))
+		if rolledBack {
+			l.Must(rollback())
+		}
+		l.Merge(id("live"), id("sound"), id("broken"))
+		if l.Svc().BelowFloor(l.Svc().CommitByID(id("sound"))) != rolledBack {
+			t.Errorf("after a rollback: %t; the floor is at %d", rolledBack, l.Svc().FloorSeq)
+		}
+	}
+}
