@@ -3982,6 +3982,8 @@ type ServiceRecord struct {
 	// floor_settles_ms, which is just after the thaw. That is zero if no build has been withdrawn since version 0.1.0.
 	FloorSeq       uint64 `protobuf:"varint,36,opt,name=floor_seq,json=floorSeq,proto3" json:"floor_seq,omitempty"`
 	FloorSettlesMs int64  `protobuf:"varint,37,opt,name=floor_settles_ms,json=floorSettlesMs,proto3" json:"floor_settles_ms,omitempty"`
+	// The floor follows the head only because a restore has lost this commit, which hosts run. It stays there once that is reported.
+	FloorCommit string `protobuf:"bytes,12100,opt,name=floor_commit,json=floorCommit,proto3" json:"floor_commit,omitempty"`
 	// The fleet time of that thaw, until a builder has read the branch since. The floor follows the head until then too.
 	UnreadSinceMs int64          `protobuf:"varint,38,opt,name=unread_since_ms,json=unreadSinceMs,proto3" json:"unread_since_ms,omitempty"`
 	DroppedHolds  []*DroppedHold `protobuf:"bytes,760,rep,name=dropped_holds,json=droppedHolds,proto3" json:"dropped_holds,omitempty"`
@@ -4389,6 +4391,13 @@ func (x *ServiceRecord) GetFloorSettlesMs() int64 {
 		return x.FloorSettlesMs
 	}
 	return 0
+}
+
+func (x *ServiceRecord) GetFloorCommit() string {
+	if x != nil {
+		return x.FloorCommit
+	}
+	return ""
 }
 
 func (x *ServiceRecord) GetUnreadSinceMs() int64 {
@@ -7443,7 +7452,7 @@ const file_log_proto_rawDesc = "" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
 	"fromBackup\x12?\n" +
 	"\rfleet_freezes\x18\xa0Q \x03(\v2\x19.fleetwave.v1.FleetFreezeR\ffleetFreezes\x12$\n" +
-	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xeb\x1e\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\x8f\x1f\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12\x1d\n" +
 	"\tfollowers\x18\xe8R \x03(\tR\tfollowers\x12=\n" +
@@ -7494,7 +7503,8 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"thawed_seq\x18# \x01(\x04R\tthawedSeq\x12\x1b\n" +
 	"\tfloor_seq\x18$ \x01(\x04R\bfloorSeq\x12(\n" +
-	"\x10floor_settles_ms\x18% \x01(\x03R\x0efloorSettlesMs\x12&\n" +
+	"\x10floor_settles_ms\x18% \x01(\x03R\x0efloorSettlesMs\x12\"\n" +
+	"\ffloor_commit\x18\xc4^ \x01(\tR\vfloorCommit\x12&\n" +
 	"\x0funread_since_ms\x18& \x01(\x03R\runreadSinceMs\x12?\n" +
 	"\rdropped_holds\x18\xf8\x05 \x03(\v2\x19.fleetwave.v1.DroppedHoldR\fdroppedHolds\x12'\n" +
 	"\x04loss\x18\xc4\x04 \x01(\v2\x12.fleetwave.v1.LossR\x04loss\x12.\n" +

@@ -219,3 +219,23 @@ func TestAfterKeepTheFloorStopsAtTheHostsCommitOnceThatIsReported(t *testing.T) 
 		}
 	}
 }
+
+func TestADrainedHostThatHasEnrolledAgainStaysDrainedThroughARestore(t *testing.T) {
+	l := withStable(t, 3)
+	drained(l, "h1", 0)
+	var again *api.Node
+	var list *api.MemberList
+	restoredAfter(l, func() {
+		l.Must(change("h1", api.ChangeNodeRequest_ACTION_REVOKE))
+		node, err := enrolWith(l, &api.Token{Role: api.Role_ROLE_HOST}, &api.Node{Name: "h1", Region: l.Node("h1").Region, Address: "new:1", PublicKey: Hash("new")})
+		if err != nil {
+			t.Fatal(err)
+		}
+		again, list = node, l.MemberList()
+	})
+	l.Must(&api.Command{Kind: &api.Command_MergeMemberList{MergeMemberList: list}})
+	l.Must(&api.Command{Kind: &api.Command_Introduce{Introduce: again}})
+	if n := l.Node("h1"); n.Address != "new:1" || n.Drain == nil {
+		t.Errorf("its record is %v", n)
+	}
+}
