@@ -29,7 +29,8 @@ func (reg *Registry) ForgottenHost(who *api.Node) *api.Node {
 	return &api.Node{
 		Name: who.Name, Role: who.Role, Region: who.Region, Rack: who.Rack, Address: who.Address, Number: who.Number,
 		Labels: who.Labels, LabelsVersion: who.LabelsVersion, PublicKey: who.PublicKey, KeySerial: serial,
-		ExcludedBecause: old.GetExcludedBecause(), ExclusionEnds: old.GetExclusionEnds(), Drain: old.GetDrain(),
+		ExcludedBecause: old.GetExcludedBecause(), ExclusionEnds: old.GetExclusionEnds(), ExcludedBy: old.GetExcludedBy(), Exclusions: old.GetExclusions(),
+		Drain:   old.GetDrain(),
 		Retired: old.GetRetired() && !reg.predatesLossOf(old, who),
 	}
 }
