@@ -27,6 +27,9 @@ const CommitTried = "tried"
 // IsTryoutGroup reports whether a permit group is that of a tryout's hosts.
 func IsTryoutGroup(group string) bool { return strings.HasPrefix(group, PinGroupPrefix+TryoutPrefix) }
 
+// IsPinGroup reports whether a permit group is that of a pin, which may be a tryout's.
+func IsPinGroup(group string) bool { return strings.HasPrefix(group, PinGroupPrefix) }
+
 // TryoutHasEnded reports whether a tryout's state is final.
 func TryoutHasEnded(t *api.Tryout) bool { return t.GetState() >= api.Tryout_STATE_PASSED }
 

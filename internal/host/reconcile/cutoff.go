@@ -93,9 +93,12 @@ func (p *permits) lastGood() (best *api.Release) {
 }
 
 // goodToReturnTo leaves out the good releases that have other data, another user or port, or an older secret, than a newer one that has
-// run here.
+// run here. A pinned host has only the release of its pin.
 func (p *permits) goodToReturnTo() []*api.Release {
 	good := p.good()
+	if fleet.IsPinGroup(p.assigned.Group) && !fleet.IsTryoutGroup(p.assigned.Group) {
+		return good[:min(1, len(good))]
+	}
 	ran := first(func(r *api.Release) bool { return p.record(r).GetStarted() }, good...)
 	return slices.DeleteFunc(good, func(r *api.Release) bool {
 		// An order can give a release a newer secret, which this host may have yet to get.

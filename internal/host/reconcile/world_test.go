@@ -293,6 +293,10 @@ func parseGoal(words []string) *api.Goal {
 			goal.Stable = release
 		case "fallback":
 			goal.Fallback = release
+		case "stable-of": // ROLLOUT, whose release has got other secrets
+			goal.Stable.Rollout = value
+		case "pinned":
+			goal.Assignments = []*api.Assignment{{AllHosts: true, Group: fleet.PinGroupPrefix + "1", Release: release, Good: &api.GoodReleases{Stable: release}}}
 		case "candidate":
 			goal.Assignments = []*api.Assignment{{Release: release, Fallback: goal.Stable}}
 		case "leaving":
