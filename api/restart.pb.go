@@ -159,7 +159,11 @@ type Restart struct {
 	Hosts     []byte `protobuf:"bytes,6,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	HostCount uint32 `protobuf:"varint,7,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
 	// All of its hosts were out of the count when it was ordered, so it counts them itself.
-	CountsAll     bool `protobuf:"varint,8,opt,name=counts_all,json=countsAll,proto3" json:"counts_all,omitempty"`
+	CountsAll bool `protobuf:"varint,8,opt,name=counts_all,json=countsAll,proto3" json:"counts_all,omitempty"`
+	// It is only for hosts that were away when the others restarted.
+	CatchesUp bool `protobuf:"varint,11100,opt,name=catches_up,json=catchesUp,proto3" json:"catches_up,omitempty"`
+	// For a restart that hosts have missed: the ids of the releases that it was of.
+	Releases      []string `protobuf:"bytes,11101,rep,name=releases,proto3" json:"releases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,10 +254,26 @@ func (x *Restart) GetCountsAll() bool {
 	return false
 }
 
+func (x *Restart) GetCatchesUp() bool {
+	if x != nil {
+		return x.CatchesUp
+	}
+	return false
+}
+
+func (x *Restart) GetReleases() []string {
+	if x != nil {
+		return x.Releases
+	}
+	return nil
+}
+
 // Starts the rollout of a restart in the next stage.
 type BeginRestart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Restart       string                 `protobuf:"bytes,1,opt,name=restart,proto3" json:"restart,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Restart string                 `protobuf:"bytes,1,opt,name=restart,proto3" json:"restart,omitempty"`
+	// If set, the restart has succeeded without these hosts, which are now back.
+	LateHosts     []byte `protobuf:"bytes,11100,opt,name=late_hosts,json=lateHosts,proto3" json:"late_hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +315,13 @@ func (x *BeginRestart) GetRestart() string {
 	return ""
 }
 
+func (x *BeginRestart) GetLateHosts() []byte {
+	if x != nil {
+		return x.LateHosts
+	}
+	return nil
+}
+
 var File_restart_proto protoreflect.FileDescriptor
 
 const file_restart_proto_rawDesc = "" +
@@ -307,7 +334,7 @@ const file_restart_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06cancel\x18\x05 \x01(\bR\x06cancel\"+\n" +
 	"\x0fRestartResponse\x12\x18\n" +
-	"\arestart\x18\x01 \x01(\tR\arestart\"\xe0\x01\n" +
+	"\arestart\x18\x01 \x01(\tR\arestart\"\x9d\x02\n" +
 	"\aRestart\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12\x16\n" +
@@ -318,9 +345,14 @@ const file_restart_proto_rawDesc = "" +
 	"\n" +
 	"host_count\x18\a \x01(\rR\thostCount\x12\x1d\n" +
 	"\n" +
-	"counts_all\x18\b \x01(\bR\tcountsAll\"(\n" +
+	"counts_all\x18\b \x01(\bR\tcountsAll\x12\x1e\n" +
+	"\n" +
+	"catches_up\x18\xdcV \x01(\bR\tcatchesUp\x12\x1b\n" +
+	"\breleases\x18\xddV \x03(\tR\breleases\"H\n" +
 	"\fBeginRestart\x12\x18\n" +
-	"\arestart\x18\x01 \x01(\tR\arestartB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\arestart\x18\x01 \x01(\tR\arestart\x12\x1e\n" +
+	"\n" +
+	"late_hosts\x18\xdcV \x01(\fR\tlateHostsB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_restart_proto_rawDescOnce sync.Once

@@ -107,3 +107,28 @@ func TestAnAbortedRestartStartsNoFurtherProgram(t *testing.T) {
 		t.Errorf("%d hosts have restarted, %d of them after the abort", r.startedSince(began), r.startedSince(aborted))
 	}
 }
+
+func TestAHostThatWasAwayCatchesUpOnARestart(t *testing.T) {
+	r := newRig(t, 9, &api.Policy{WavesPercent: []float64{25, 100}, BakeMs: 1000})
+	r.ending(r.ship("first"))
+	away, excluded := r.hosts[3], r.hosts[4]
+	away.dead = true
+	for _, h := range []*host{away, excluded} {
+		exclusion := &api.ChangeNodeRequest{Name: h.Name, Action: api.ChangeNodeRequest_ACTION_EXCLUDE, Reason: "it is in repair"}
+		r.order(&api.Command{By: "ann", Kind: &api.Command_ChangeNode{ChangeNode: exclusion}})
+	}
+	r.runFor(time.Minute)
+	began := r.Time
+	r.ending(r.restart("one", ""))
+	r.runFor(time.Minute)
+	if r.startedSince(began) != 8 || r.Svc().Running() != nil {
+		t.Fatalf("%d hosts have restarted, and %v is running", r.startedSince(began), r.Svc().Running())
+	}
+
+	r.elect()
+	away.dead, began = false, r.Time
+	r.runFor(2 * time.Minute)
+	if away.since <= began || r.startedSince(began) != 1 || r.Svc().MissedRestart != nil {
+		t.Errorf("%d hosts have restarted since one came back, and %v is left", r.startedSince(began), r.Svc().MissedRestart)
+	}
+}

@@ -149,3 +149,20 @@ func TestHeldSettingsWaitForOtherBytes(t *testing.T) {
 		})
 	}
 }
+
+func TestACommitShipsAlthoughSettingsChangeDuringEveryRollout(t *testing.T) {
+	r := newRig(t, 9, &api.Policy{WavesPercent: []float64{100}, BakeMs: 10_000})
+	r.land("base")
+	r.untilShipped("base")
+	for i := range 6 {
+		before := r.Svc().Latest()
+		r.applyMode(fmt.Sprint(i))
+		r.runUntil("the next rollout", func() bool { return r.Svc().Latest() != before })
+		if i == 0 {
+			r.land("next")
+		}
+	}
+	if r.Svc().CommitByID("next").Shipped == nil {
+		t.Error("the commit is still waiting")
+	}
+}

@@ -249,7 +249,7 @@ func TestARollbackOfSettingsUncoversNoOlderFileThatHasThem(t *testing.T) {
 }
 
 func TestALaterStagesVerdictLeavesAProgramThatIsToldItsPortOnTheNewOne(t *testing.T) {
-	for command, want := range map[string]uint32{"--port=$PORT": 9001, "${PORT}": 9001, "$PORT_ADMIN": 9000, "$PORT --url=:9000": 9000, "": 9000} {
+	for command, isTold := range map[string]bool{"--port=$PORT": true, "${PORT}": true, "$PORT_ADMIN": false, "$PORT --url=:9000": false, "": false} {
 		l := New(t, 3, nil)
 		applyRun(l, false, func(run *api.Run) {
 			run.Command, run.Port, run.Replace = []string{"./server", command}, 9000, api.Run_REPLACE_STOP_FIRST
@@ -257,9 +257,14 @@ func TestALaterStagesVerdictLeavesAProgramThatIsToldItsPortOnTheNewOne(t *testin
 		})
 		shipped(l, "v1")
 		inStages(l, 2)
-		applyRun(l, false, func(run *api.Run) { run.Port = 9001 })
+		moving := fileWith(l, func(run *api.Run) { run.Port = 9001 })
+		if moving.RollOut = false; !isTold { // A verdict would move it back.
+			rejected(l, moving, "together with its build")
+			continue
+		}
+		l.Must(moving)
 		shipped(l, "v2")
-		if l.Must(fail(entered(l, 1, l.Svc().Stable().Sequence), api.Cause_CAUSE_VERDICT)); l.Svc().Stable().Run.Port != want {
+		if l.Must(fail(entered(l, 1, l.Svc().Stable().Sequence), api.Cause_CAUSE_VERDICT)); l.Svc().Stable().Run.Port != 9001 {
 			t.Errorf("with %q the first stage runs %v", command, l.Svc().Stable())
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
+	"github.com/fleetwave/fleetwave/internal/control/track"
 )
 
 func trainOf(l *Log, commit string) string {
@@ -203,4 +204,35 @@ func TestCanariesKeepAHotfix(t *testing.T) {
 
 	try(l, "merge", fails) // Only a search can find out whether the earlier commit is at fault.
 	l.Must(runOf("before"))
+}
+
+func TestAFixedPortMovesWithoutABuildInAServiceWithStages(t *testing.T) {
+	l := New(t, 3, nil)
+	applyRun(l, false, func(run *api.Run) { run.Port, run.Replace = 9000, api.Run_REPLACE_STOP_FIRST })
+	shipped(l, "v1")
+	inStages(l, 2)
+	held := fromCopy(l, "own", func(run *api.Run) { run.Port = 9001 })
+	held.RollOut, held.KeepOthersChanges = false, false
+	rejected(l, held, "together with its build")
+
+	applyRun(l, true, func(run *api.Run) { run.Port = 9001 })
+	l.Publish("v2")
+	rejected(l, Start("v2"), "together with its build")
+	settled(l)
+	shipped(l, "v2")
+	if l.Must(fail(entered(l, 1, l.Svc().Stable().Sequence), api.Cause_CAUSE_VERDICT)); l.Svc().Stable().Run.Port != 9001 {
+		t.Error("the first stage is back on its former port")
+	}
+}
+
+func TestNoStepLosesALiveCommitUnlessItsOrderNamesTheBuild(t *testing.T) {
+	l := withLiveCommit(t)
+	older := l.Svc().Stable()
+	l.Must(succeed(trainOf(l, "newer"), 3))
+	if err := l.Svc().CheckStep(track.Step{To: older}); err == nil || !strings.Contains(err.Error(), "lacks commit newer") {
+		t.Error(err)
+	}
+	if err := l.Svc().CheckStep(track.Step{To: older, LoseCommits: true}); err != nil {
+		t.Error(err)
+	}
 }

@@ -114,6 +114,7 @@ func (tr Editor) Tidy() {
 	tr.noteDataFolders()
 	tr.ForgetOldRollouts(keptRollouts)
 	tr.forgetEndedFreezes()
+	tr.forgetMissedRestart()
 	tr.forgetOldChanges()
 	rounds := len(tr.CanaryRounds)
 	if tr.editBranch().Review(tr.deriveSettings()); len(tr.CanaryRounds) < rounds {
@@ -146,7 +147,7 @@ func (tr Editor) Clear() {
 	tr.DropReleases(func(*api.Release) bool { return true })
 	tr.editBranch().Clear()
 	tr.DeferredHosts, tr.DrainedHosts, tr.GrantedHosts, tr.MovedHosts = nil, nil, nil, nil
-	tr.Restart = nil
+	tr.Restart, tr.MissedRestart = nil, nil
 	tr.DueRollback, tr.Lingering = nil, nil
 	tr.Changes, tr.Recalls, tr.Turns, tr.WaivedHosts, tr.Pins = nil, nil, nil, nil, nil
 }

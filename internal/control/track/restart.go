@@ -126,6 +126,11 @@ func (tr *Track) nextToRestart() (stage int, counted *roaring.Bitmap) {
 
 // beginRestart starts the restart's next rollout, or drops the restart if it can have none.
 func (tr Editor) beginRestart(begin *api.BeginRestart) (*api.Rollout, error) {
+	if begin.LateHosts != nil {
+		if err := tr.resumeRestart(begin); err != nil {
+			return nil, err
+		}
+	}
 	restart := tr.Restart
 	if restart.GetId() != begin.Restart || restart == nil || tr.Running() != nil {
 		return nil, rejection.Conflictf("restart %s of %s cannot begin now", begin.Restart, tr.Name())
@@ -149,7 +154,9 @@ func (tr Editor) beginRestart(begin *api.BeginRestart) (*api.Rollout, error) {
 	for _, uncounted := range []*[]byte{&r.CanaryHosts, &r.IgnoredHosts, &r.ExcludedHosts} {
 		*uncounted = fleet.EncodeIfAny(roaring.AndNot(roaring.And(fleet.Hosts(*uncounted), fleet.Hosts(restart.Hosts)), counted))
 	}
-	r.Policy = policyOfRestart(r)
+	if r.Policy = policyOfRestart(r); restart.CatchesUp {
+		r.Policy.DeadlineMs = min(r.Policy.DeadlineMs, timeToCatchUp(r).Milliseconds())
+	}
 	tr.AddRollout(r)
 	return r, nil
 }

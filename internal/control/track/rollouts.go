@@ -392,6 +392,7 @@ func (tr Editor) succeed(cmd *api.Command, success *api.Succeed) error {
 		tr.end(ending)
 		return nil
 	}
+	tr.noteMissedRestart(r, success)
 	tr.end(ending)
 	if fleet.IsRestart(r) {
 		tr.editBranch().NoteSuccessInIncident(proven, roaring.AndNot(tr.Countable(), counted), OpenWave(r).Opened.FleetMs)

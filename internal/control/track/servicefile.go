@@ -26,6 +26,9 @@ func (tr Editor) PrepareForFile(cmd *api.Command, spec *api.Service) error {
 	if err := cmp.Or(tr.checkRoomInGoal(spec), tr.checkRoomForPins(spec, len(tr.Pins))); err != nil {
 		return err
 	}
+	if err := tr.checkPortCouldStay(spec.Run, len(spec.Stages) > 1); err != nil && !cmd.RollOut {
+		return err
+	}
 	if err := tr.checkMoveOfAddress(spec.Run); err != nil {
 		return err
 	}

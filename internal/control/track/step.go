@@ -43,7 +43,7 @@ func (tr *Track) CheckStep(step Step) error {
 		return nil
 	}
 	return cmp.Or(tr.checkNotOnlyTried(step.To.Build), tr.checkNotHeld(step), tr.checkKeepsHotfixes(step), tr.checkKeepsLiveCommits(step),
-		tr.checkTakesNothingAlong(step))
+		tr.checkTakesNothingAlong(step), tr.checkPortMovesAlone(step))
 }
 
 func (tr *Track) checkNotFrozen(step Step) error {
@@ -99,6 +99,24 @@ func (tr *Track) checkTakesNothingAlong(step Step) error {
 		return nil
 	}
 	return tr.checkGatesAreOpenTo(tr.Stable())
+}
+
+func (tr *Track) checkPortMovesAlone(step Step) error {
+	if step.To.Build == tr.Stable().GetBuild() {
+		return nil
+	}
+	return tr.checkPortCouldStay(step.To.Run, tr.LastStage() > 0)
+}
+
+// checkPortCouldStay refuses another fixed port for settings that come with a new build, in a service with stages. A verdict in a later
+// stage would return the first to the earlier build, which has never run on that port. It would then move the port back under its clients.
+func (tr *Track) checkPortCouldStay(next *api.Run, hasStages bool) error {
+	now := tr.Stable().GetRun()
+	if !hasStages || now.GetPort() == 0 || next.GetPort() == 0 || next.Port == now.Port || next.Listen != "" || isToldItsPort(now) {
+		return nil
+	}
+	return rejection.Conflictf("run.port of %s cannot change together with its build, since a later stage could send the first back to the build alone. "+
+		"Ship a build that can use either port, as one that reads $PORT does, and let the port change by itself, without --hold", tr.Name())
 }
 
 // checkGatesAreOpenTo refuses a hotfix on top of a release that is being kept from a later stage. The hotfix would take it there.

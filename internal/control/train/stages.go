@@ -89,10 +89,29 @@ func (t *Train) StartNext(svc *state.Service) rollout.Decision {
 		return rollout.Decision{Command: &api.Command{Kind: &api.Command_BeginRestart{BeginRestart: &api.BeginRestart{Restart: svc.Restart.Id}}}}
 	}
 	d := t.startSecretsOrCode(svc)
+	if d.Command == nil {
+		d.Command = t.restartLateHosts(svc)
+	}
 	if len(svc.Queue()) > 0 || rollout.UnreadBranch(svc).What != "" { // Builders and stores move these on, and do not always change the record.
 		d.AgainWithin = rollout.Leisurely
 	}
 	return d
+}
+
+// restartLateHosts returns the command that has hosts catch up on a restart, if any that have missed it are back and healthy.
+func (t *Train) restartLateHosts(svc *state.Service) *api.Command {
+	if svc.MissedRestart == nil {
+		return nil
+	}
+	for stage := range svc.Stages {
+		back := svc.HostsThatMissedRestart(stage)
+		back.And(t.Reports.Present())
+		if back.And(t.Reports.Hosts(svc.Name(), api.Fact_KIND_HEALTHY, svc.StableIn(stage).GetId())); !back.IsEmpty() {
+			begin := &api.BeginRestart{Restart: svc.MissedRestart.Id, LateHosts: fleet.EncodeHosts(back)}
+			return &api.Command{Kind: &api.Command_BeginRestart{BeginRestart: begin}}
+		}
+	}
+	return nil
 }
 
 func (t *Train) startSecretsOrCode(svc *state.Service) rollout.Decision {

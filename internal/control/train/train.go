@@ -68,6 +68,11 @@ func (t *Train) depart(svc *state.Service) rollout.Decision {
 	if len(due) == 0 {
 		return t.departFromQueue(svc)
 	}
+	if keepsPassingACommit(svc) {
+		if d := t.departFromQueue(svc); d.Command.GetDepart() != nil { // It takes the changes along.
+			return d
+		}
+	}
 	gathering := rollout.Waitf("further changes, before the new settings roll out").Until(fleet.Millis(due[len(due)-1].Made.FleetMs) + settingsPause)
 	retry := pauseBeforeSettingsRetry(svc, due[len(due)-1], svc.Rollout(due[len(due)-1].Rollout))
 	if due[len(due)-1].Rollout != "" { // Its tries would otherwise begin the pause again each time.
@@ -86,6 +91,23 @@ func (t *Train) depart(svc *state.Service) rollout.Decision {
 		return rollout.Decision{Command: t.departFromQueue(svc).Command, Wait: retry}
 	}
 	return rollout.Decision{Command: &api.Command{Kind: &api.Command_RollOutSettings{RollOutSettings: svc.SettingsRevision}}}
+}
+
+// keepsPassingACommit reports whether several rollouts of settings in a row have gone ahead of one commit that had been built. If some flag
+// changes during every rollout, that commit would otherwise never ship.
+func keepsPassingACommit(svc *state.Service) bool {
+	const mostPasses = 3
+	passes := 0
+	for _, r := range slices.Backward(svc.Rollouts) {
+		if r.StageIndex > 0 {
+			continue
+		} else if !r.SettingsOnly {
+			return false
+		} else if passes++; passes == mostPasses {
+			return slices.ContainsFunc(svc.Line(), func(e *judge.Entry) bool { return e.Waits && e.Built != nil && e.Built.FleetMs < r.Accepted.FleetMs })
+		}
+	}
+	return false
 }
 
 // departWithCure returns the command that ships a commit whose pass on the canaries has ended an incident since the last rollout, or nil.

@@ -167,6 +167,7 @@ func (c *checker) Committed(cmd *api.Command, result state.Result) {
 		return
 	}
 	c.checkHotfixes(cmd)
+	c.checkStandingOrders()
 	c.checkSecretRollback(cmd)
 	if r := svc.Running(); r != nil && !slices.ContainsFunc(c.rollouts, func(seen *watched) bool { return seen.id == r.Id }) {
 		c.watching(r.Id)

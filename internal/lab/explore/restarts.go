@@ -2,6 +2,7 @@ package explore
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -32,7 +33,11 @@ func (c *checker) checkRestarts(cmd *api.Command) bool {
 	if !fleet.IsRestart(r) || cmd.GetBeginRestart() == nil && cmd.GetSucceed() == nil && cmd.GetFail() == nil {
 		return false
 	}
-	c.watching(r.Id).restart = c.restarts[r.Restart]
+	if late := cmd.GetBeginRestart().GetLateHosts(); late != nil && r.Ending == nil {
+		c.watching(r.Id).restart = c.restartOfLateHosts(r, late)
+	} else if c.watching(r.Id).restart == nil {
+		c.watching(r.Id).restart = c.restarts[r.Restart]
+	}
 	if stable := w.service().StableIn(int(r.StageIndex)); cmd.GetBeginRestart() != nil && r.Ending == nil && r.Release.RestartOf != stable.GetId() {
 		w.violate("P4", "restart %s is not of the release that its stage has", r.Id)
 	}
@@ -43,6 +48,21 @@ func (c *checker) checkRestarts(cmd *api.Command) bool {
 	c.noteIncidents()
 	c.checkAccusations()
 	return true
+}
+
+// restartOfLateHosts requires that a restart goes on only for hosts that some order was for, and returns the order for just those.
+func (c *checker) restartOfLateHosts(r *api.Rollout, encoded []byte) *api.RestartRequest {
+	late, names := fleet.Hosts(encoded), &api.Values{}
+	for _, h := range c.w.hosts {
+		if !late.Contains(h.Number) {
+			continue
+		}
+		names.AnyOf = append(names.AnyOf, h.Name)
+		if !slices.ContainsFunc(slices.Collect(maps.Values(c.restarts)), func(o *api.RestartRequest) bool { return fleet.Selects(o.Hosts, h.Node) }) {
+			c.w.violate("P4", "restart %s is for %s, which no order has named", r.Id, h.Name)
+		}
+	}
+	return &api.RestartRequest{Hosts: &api.Selector{Labels: map[string]*api.Values{"name": names}}}
 }
 
 // checkRestarted requires that each host that was asked for has baked a fresh program, unless the ending names it or it is pinned.

@@ -33,7 +33,7 @@ func (m *Model) followRestarts(e *event) {
 		}
 		m.restarts.ended[r.Id] = r.Ending != nil
 		before := m.stableBefore(int(r.StageIndex))
-		if begins && !m.restarts.ordered {
+		if begins && !m.restarts.ordered && !catchesUp(r, e.Rollouts) {
 			m.violate("restarted-unasked", "restart %s has begun, and no order stands", r.Id)
 		}
 		if begins && (r.Release.Build != before.GetBuild() || !proto.Equal(r.Release.Run, before.GetRun())) {
@@ -47,6 +47,15 @@ func (m *Model) followRestarts(e *event) {
 	m.restarts.ordered = (m.restarts.ordered || isOrder) && e.Restart != nil
 	e.Rollouts = slices.DeleteFunc(slices.Clone(e.Rollouts), isRestart)
 	e.accepted, e.undone = slices.DeleteFunc(e.accepted, isRestart), slices.DeleteFunc(e.undone, isRestart)
+}
+
+// catchesUp reports whether an earlier rollout of the same restart has succeeded, and has named hosts that it did without.
+func catchesUp(r *api.Rollout, all []*api.Rollout) bool {
+	return slices.ContainsFunc(all, func(earlier *api.Rollout) bool {
+		e := earlier.Ending
+		named := len(e.GetMissing()) + len(e.GetExcluded()) + len(e.GetIgnored()) + len(e.GetSlow())
+		return earlier.Restart == r.Restart && e.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED && named > 0
+	})
 }
 
 // loseRestarts follows a restore, after which a restart that had yet to begin must be ordered again.

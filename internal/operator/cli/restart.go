@@ -98,7 +98,7 @@ func describeRestartEnding(r *api.Rollout) string {
 	if r.Ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED {
 		text := fmt.Sprintf("Restarted in %s: %d of %s healthy on %s.", took, r.Ending.HealthyCount, count(r.HostCount, "host")+inStage(r), describeRelease(r.Release))
 		if r.Ending.HealthyCount < r.HostCount {
-			text += "\nA restart does not wait for the slowest 0.5% of its hosts, and those may still have their old programs."
+			text += "\nA restart does not wait for the slowest 0.5% of its hosts, which are restarted once they are back."
 		}
 		return text
 	}
