@@ -2784,9 +2784,11 @@ type Succeed struct {
 	Reasons     map[uint32]string `protobuf:"bytes,3,rep,name=reasons,proto3" json:"reasons,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Findings    []string          `protobuf:"bytes,4,rep,name=findings,proto3" json:"findings,omitempty"`
 	// The success is to be noted in StageRecord.standing. Every leader sets this, but old entries lack it.
-	Remember      bool `protobuf:"varint,5,opt,name=remember,proto3" json:"remember,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Remember bool `protobuf:"varint,5,opt,name=remember,proto3" json:"remember,omitempty"`
+	// For a restart: the hosts that serve a fresh program, whether they count or not.
+	RestartedHosts []byte `protobuf:"bytes,11100,opt,name=restarted_hosts,json=restartedHosts,proto3" json:"restarted_hosts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Succeed) Reset() {
@@ -2852,6 +2854,13 @@ func (x *Succeed) GetRemember() bool {
 		return x.Remember
 	}
 	return false
+}
+
+func (x *Succeed) GetRestartedHosts() []byte {
+	if x != nil {
+		return x.RestartedHosts
+	}
+	return nil
 }
 
 // Has the goal name an old success again, for hosts of one stage that have nothing newer.
@@ -3959,8 +3968,10 @@ type ServiceRecord struct {
 	// The hosts of the running rollout's early waves.
 	WaveHosts []byte `protobuf:"bytes,7,opt,name=wave_hosts,json=waveHosts,proto3" json:"wave_hosts,omitempty"`
 	// Set from the order until the restart has ended.
-	Restart   *Restart `protobuf:"bytes,10800,opt,name=restart,proto3" json:"restart,omitempty"`
-	Withdrawn []string `protobuf:"bytes,9,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	Restart *Restart `protobuf:"bytes,10800,opt,name=restart,proto3" json:"restart,omitempty"`
+	// The latest restart that has succeeded without some hosts, with only those.
+	MissedRestart *Restart `protobuf:"bytes,11101,opt,name=missed_restart,json=missedRestart,proto3" json:"missed_restart,omitempty"`
+	Withdrawn     []string `protobuf:"bytes,9,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	// Oldest first.
 	Builds []*Build `protobuf:"bytes,10,rep,name=builds,proto3" json:"builds,omitempty"`
 	Bars   []*Bar   `protobuf:"bytes,11,rep,name=bars,proto3" json:"bars,omitempty"`
@@ -4298,6 +4309,13 @@ func (x *ServiceRecord) GetWaveHosts() []byte {
 func (x *ServiceRecord) GetRestart() *Restart {
 	if x != nil {
 		return x.Restart
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetMissedRestart() *Restart {
+	if x != nil {
+		return x.MissedRestart
 	}
 	return nil
 }
@@ -7323,13 +7341,14 @@ const file_log_proto_rawDesc = "" +
 	"\tReachWave\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x12\n" +
 	"\x04wave\x18\x02 \x01(\rR\x04wave\x12\x1a\n" +
-	"\bfailures\x18\x03 \x01(\rR\bfailures\"\xf8\x01\n" +
+	"\bfailures\x18\x03 \x01(\rR\bfailures\"\xa2\x02\n" +
 	"\aSucceed\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12!\n" +
 	"\fproven_hosts\x18\x02 \x01(\fR\vprovenHosts\x12<\n" +
 	"\areasons\x18\x03 \x03(\v2\".fleetwave.v1.Succeed.ReasonsEntryR\areasons\x12\x1a\n" +
 	"\bfindings\x18\x04 \x03(\tR\bfindings\x12\x1a\n" +
-	"\bremember\x18\x05 \x01(\bR\bremember\x1a:\n" +
+	"\bremember\x18\x05 \x01(\bR\bremember\x12(\n" +
+	"\x0frestarted_hosts\x18\xdcV \x01(\fR\x0erestartedHosts\x1a:\n" +
 	"\fReasonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"@\n" +
@@ -7452,7 +7471,7 @@ const file_log_proto_rawDesc = "" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
 	"fromBackup\x12?\n" +
 	"\rfleet_freezes\x18\xa0Q \x03(\v2\x19.fleetwave.v1.FleetFreezeR\ffleetFreezes\x12$\n" +
-	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\x8f\x1f\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xce\x1f\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12\x1d\n" +
 	"\tfollowers\x18\xe8R \x03(\tR\tfollowers\x12=\n" +
@@ -7487,7 +7506,8 @@ const file_log_proto_rawDesc = "" +
 	"\x12policy_with_logins\x18\x12 \x01(\v2\x14.fleetwave.v1.PolicyR\x10policyWithLogins\x12\x1d\n" +
 	"\n" +
 	"wave_hosts\x18\a \x01(\fR\twaveHosts\x120\n" +
-	"\arestart\x18\xb0T \x01(\v2\x15.fleetwave.v1.RestartR\arestart\x12\x1c\n" +
+	"\arestart\x18\xb0T \x01(\v2\x15.fleetwave.v1.RestartR\arestart\x12=\n" +
+	"\x0emissed_restart\x18\xddV \x01(\v2\x15.fleetwave.v1.RestartR\rmissedRestart\x12\x1c\n" +
 	"\twithdrawn\x18\t \x03(\tR\twithdrawn\x12+\n" +
 	"\x06builds\x18\n" +
 	" \x03(\v2\x13.fleetwave.v1.BuildR\x06builds\x12%\n" +
@@ -8022,76 +8042,77 @@ var file_log_proto_depIdxs = []int32{
 	115, // 127: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
 	116, // 128: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
 	117, // 129: fleetwave.v1.ServiceRecord.restart:type_name -> fleetwave.v1.Restart
-	76,  // 130: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	39,  // 131: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	118, // 132: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	9,   // 133: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	44,  // 134: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
-	26,  // 135: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
-	27,  // 136: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
-	56,  // 137: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	37,  // 138: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	37,  // 139: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
-	22,  // 140: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	36,  // 141: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	21,  // 142: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	119, // 143: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	20,  // 144: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	120, // 145: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	35,  // 146: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	30,  // 147: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	28,  // 148: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	28,  // 149: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
-	42,  // 150: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	107, // 151: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
-	38,  // 152: fleetwave.v1.ServiceRecord.pins:type_name -> fleetwave.v1.Pin
-	114, // 153: fleetwave.v1.ServiceRecord.deferred_releases:type_name -> fleetwave.v1.Release
-	121, // 154: fleetwave.v1.ServiceRecord.moved_hosts:type_name -> fleetwave.v1.MovedHosts
-	122, // 155: fleetwave.v1.ServiceRecord.hotfixes:type_name -> fleetwave.v1.Hotfix
-	123, // 156: fleetwave.v1.ServiceRecord.delivery:type_name -> fleetwave.v1.DeliverySums
-	25,  // 157: fleetwave.v1.ServiceRecord.tryouts:type_name -> fleetwave.v1.TryoutRecord
-	124, // 158: fleetwave.v1.TryoutRecord.tryout:type_name -> fleetwave.v1.Tryout
-	86,  // 159: fleetwave.v1.TryoutRecord.order:type_name -> fleetwave.v1.TryRequest
-	24,  // 160: fleetwave.v1.TryoutRecord.track:type_name -> fleetwave.v1.ServiceRecord
-	70,  // 161: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
-	114, // 162: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	125, // 163: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	73,  // 164: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
-	126, // 165: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
-	57,  // 166: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	125, // 167: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	114, // 168: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	32,  // 169: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	114, // 170: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	31,  // 171: fleetwave.v1.StageRecord.host_loss:type_name -> fleetwave.v1.HostLoss
-	114, // 172: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	59,  // 173: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	119, // 174: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	120, // 175: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	118, // 176: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
-	118, // 177: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
-	127, // 178: fleetwave.v1.Notice.pin:type_name -> fleetwave.v1.PinStatus
-	124, // 179: fleetwave.v1.Notice.tryout:type_name -> fleetwave.v1.Tryout
-	114, // 180: fleetwave.v1.Pin.release:type_name -> fleetwave.v1.Release
-	59,  // 181: fleetwave.v1.Pin.since:type_name -> fleetwave.v1.Stamp
-	49,  // 182: fleetwave.v1.Pin.claims:type_name -> fleetwave.v1.PinClaim
-	106, // 183: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	59,  // 184: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	128, // 185: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
-	61,  // 186: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
-	129, // 187: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
-	118, // 188: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	59,  // 189: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
-	47,  // 190: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
-	58,  // 191: fleetwave.v1.VariableEdit.set:type_name -> fleetwave.v1.VariableEdit.SetEntry
-	130, // 192: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	119, // 193: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	114, // 194: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	195, // [195:195] is the sub-list for method output_type
-	195, // [195:195] is the sub-list for method input_type
-	195, // [195:195] is the sub-list for extension type_name
-	195, // [195:195] is the sub-list for extension extendee
-	0,   // [0:195] is the sub-list for field type_name
+	117, // 130: fleetwave.v1.ServiceRecord.missed_restart:type_name -> fleetwave.v1.Restart
+	76,  // 131: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	39,  // 132: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	118, // 133: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	9,   // 134: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	44,  // 135: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
+	26,  // 136: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
+	27,  // 137: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
+	56,  // 138: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	37,  // 139: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	37,  // 140: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
+	22,  // 141: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	36,  // 142: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	21,  // 143: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	119, // 144: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	20,  // 145: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	120, // 146: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	35,  // 147: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	30,  // 148: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	28,  // 149: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	28,  // 150: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
+	42,  // 151: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	107, // 152: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
+	38,  // 153: fleetwave.v1.ServiceRecord.pins:type_name -> fleetwave.v1.Pin
+	114, // 154: fleetwave.v1.ServiceRecord.deferred_releases:type_name -> fleetwave.v1.Release
+	121, // 155: fleetwave.v1.ServiceRecord.moved_hosts:type_name -> fleetwave.v1.MovedHosts
+	122, // 156: fleetwave.v1.ServiceRecord.hotfixes:type_name -> fleetwave.v1.Hotfix
+	123, // 157: fleetwave.v1.ServiceRecord.delivery:type_name -> fleetwave.v1.DeliverySums
+	25,  // 158: fleetwave.v1.ServiceRecord.tryouts:type_name -> fleetwave.v1.TryoutRecord
+	124, // 159: fleetwave.v1.TryoutRecord.tryout:type_name -> fleetwave.v1.Tryout
+	86,  // 160: fleetwave.v1.TryoutRecord.order:type_name -> fleetwave.v1.TryRequest
+	24,  // 161: fleetwave.v1.TryoutRecord.track:type_name -> fleetwave.v1.ServiceRecord
+	70,  // 162: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
+	114, // 163: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	125, // 164: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	73,  // 165: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
+	126, // 166: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
+	57,  // 167: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	125, // 168: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	114, // 169: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	32,  // 170: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	114, // 171: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	31,  // 172: fleetwave.v1.StageRecord.host_loss:type_name -> fleetwave.v1.HostLoss
+	114, // 173: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	59,  // 174: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	119, // 175: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	120, // 176: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	118, // 177: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
+	118, // 178: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
+	127, // 179: fleetwave.v1.Notice.pin:type_name -> fleetwave.v1.PinStatus
+	124, // 180: fleetwave.v1.Notice.tryout:type_name -> fleetwave.v1.Tryout
+	114, // 181: fleetwave.v1.Pin.release:type_name -> fleetwave.v1.Release
+	59,  // 182: fleetwave.v1.Pin.since:type_name -> fleetwave.v1.Stamp
+	49,  // 183: fleetwave.v1.Pin.claims:type_name -> fleetwave.v1.PinClaim
+	106, // 184: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	59,  // 185: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	128, // 186: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
+	61,  // 187: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
+	129, // 188: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
+	118, // 189: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	59,  // 190: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
+	47,  // 191: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
+	58,  // 192: fleetwave.v1.VariableEdit.set:type_name -> fleetwave.v1.VariableEdit.SetEntry
+	130, // 193: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	119, // 194: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	114, // 195: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	196, // [196:196] is the sub-list for method output_type
+	196, // [196:196] is the sub-list for method input_type
+	196, // [196:196] is the sub-list for extension type_name
+	196, // [196:196] is the sub-list for extension extendee
+	0,   // [0:196] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }

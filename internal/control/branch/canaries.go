@@ -55,16 +55,13 @@ func (br Editor) SetGroups(groups []*api.CanaryGroup, why string) {
 	br.CanaryGroups = groups
 }
 
-// tidyCanaries takes a build off the canaries in the same command that bars it or starts a hotfix, and gives a borrowed host back.
+// tidyCanaries takes a build off the canaries in the same command that bars it, and gives a borrowed host back.
 func (br Editor) tidyCanaries() {
 	br.endSpoiling(br.hosts.Stable().GetBuild()) // A build may have succeeded without the canaries.
 	for _, round := range slices.Clone(br.CanaryRounds) {
 		for _, side := range round.Sides {
 			if bar := br.Barred(side.Run.Build); bar != nil {
 				br.cancelRound(round, "its build was barred: "+bar.Reason)
-				break
-			} else if err := br.checkRunKeepsHotfixes(side.Run); err != nil {
-				br.cancelRound(round, err.Error())
 				break
 			}
 		}

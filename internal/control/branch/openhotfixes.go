@@ -125,3 +125,15 @@ func (br *Branch) faultKeepsMergeBack() bool {
 	failsWithChange := func(e *judge.Entry) bool { return e.Waits && e.Failing() && br.hotfixLackedBy(e.Commit) == nil }
 	return slices.ContainsFunc(br.line, isSuspect) || slices.ContainsFunc(br.line, failsWithChange)
 }
+
+// CancelRoundsWithoutHotfix follows the start of one. No other command may do this, since the permits for those runs must have run out.
+func (br Editor) CancelRoundsWithoutHotfix() {
+	for _, round := range slices.Clone(br.CanaryRounds) {
+		for _, side := range round.Sides {
+			if err := br.checkRunKeepsHotfixes(side.Run); err != nil {
+				br.cancelRound(round, err.Error())
+				break
+			}
+		}
+	}
+}

@@ -316,3 +316,29 @@ func TestAThawAnswersToTheLatestRollback(t *testing.T) {
 	l.Merge("fix")
 	l.Must(thaw())
 }
+
+func TestHeldSettingsStayHeldWhenTheirBuildIsWithdrawn(t *testing.T) {
+	l := withStable(t, 3)
+	inStages(l, 2)
+	applyRun(l, false, withEnv("B", "for v2"))
+	shipped(l, "v2")
+	l.Must(setByTeam("A", "off"))
+	settled(l)
+	l.Must(fail(entered(l, 1, l.Svc().Stable().Sequence), api.Cause_CAUSE_VERDICT))
+	thawIfFrozen(l)
+	settled(l)
+	wantEnv(l, "A:off")
+	shipped(l, "v3")
+	wantEnv(l, "A:off B:for v2")
+}
+
+func TestAPauseOutlastsTheRollbackOfTheBuildBeneathIt(t *testing.T) {
+	l := withStable(t, 3)
+	changeFile(l, func(s *api.Service) { s.Source = nil })
+	v2 := shipped(l, "v2")
+	applyRun(l, true, withEnv("A", "1"))
+	l.Must(steerBy("bob", settingsOpened(l), api.SteerRequest_ACTION_PAUSE))
+	if l.Must(rollbackBy(&api.RollbackRequest{Rollout: v2})); !strings.Contains(l.Svc().FrozenBecause, "paused by bob") {
+		t.Errorf("the service is frozen because %q", l.Svc().FrozenBecause)
+	}
+}

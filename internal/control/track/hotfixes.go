@@ -136,6 +136,8 @@ func (tr Editor) startHotfix(cmd *api.Command, id string) (*api.Rollout, error) 
 	r, err := tr.startRollout(&api.Command{By: h.By, Decided: cmd.Decided, Kind: cmd.Kind}, ship, h)
 	if h.Rollout = r.GetId(); err != nil {
 		h.Failure = err.Error()
+	} else {
+		tr.editBranch().CancelRoundsWithoutHotfix()
 	}
 	return r, nil
 }

@@ -291,7 +291,9 @@ func (tr Editor) withdrawFault(w withdrawal, f fault) {
 	running := tr.Running()
 	if r := running; r != nil && !fleet.IsRotation(r) && covers(r.Release) && (newBuild || r.Release.Build == origin.Build) {
 		releases = slices.Insert(releases, 0, r.Release)
-		tr.EndRolledBack(w.decided, w.cause, w.reason)
+		if tr.EndRolledBack(w.decided, w.cause, w.reason); r != w.bad { // Its settings may go out again on the earlier build.
+			tr.keepPauseOf(r)
+		}
 	} else if r != nil {
 		tr.EndRolledBack(w.decided, api.Cause_CAUSE_OVERTAKEN, fmt.Sprintf("rollout %s was %s", w.bad.Id, w.reason))
 	}
@@ -468,11 +470,17 @@ func (tr Editor) markSuccessesWithdrawn(w withdrawal, covers func(*api.Release) 
 // markWithdrawn puts back in the queue the commits and the changes that went out with releases which have been taken back.
 func (tr Editor) markWithdrawn(takenBack func(*api.Release) bool) {
 	tr.editBranch().UnshipCommits(takenBack)
+	var heldAgain *api.SettingsChange
 	for _, change := range tr.Changes {
 		kept := change.Secret != nil && tr.Stable() != nil
 		if change.State == api.SettingsChange_STATE_SHIPPED && change.Sequence > tr.Stable().GetSequence() && !kept {
-			change.State = api.SettingsChange_STATE_WAITING
+			if change.State = api.SettingsChange_STATE_WAITING; change.Held && change.Run != nil && heldAgain == nil {
+				heldAgain = change
+			}
 		}
+	}
+	if heldAgain != nil {
+		tr.holdFilesOnTopOf(heldAgain)
 	}
 }
 

@@ -183,6 +183,52 @@ func (tr Editor) remake(position int, failed *api.Rollout) {
 	tr.Changes = slices.Insert(tr.Changes, position, remade)
 }
 
+// holdFilesOnTopOf follows the withdrawal of the build that a file was held for. Later files have its settings too, so they wait for the next
+// build with it. The variables that they have changed need no build, and go out again by themselves.
+func (tr Editor) holdFilesOnTopOf(held *api.SettingsChange) {
+	first := slices.Index(tr.Changes, held)
+	base := tr.settingsWith(newestWaiting(slices.DeleteFunc(withoutSecrets(slices.Clone(tr.Changes[:first])), isHeld)))
+	var edits []*api.VariableEdit
+	var last *api.SettingsChange
+	beneath := held
+	for _, c := range tr.Changes[first+1:] {
+		if c.Run == nil || c.State != api.SettingsChange_STATE_WAITING {
+			continue
+		} else if kept, _ := keptChanges(base, held.Run, c.Run); kept == 0 {
+			return // It has replaced those before it, and needs no build.
+		} else if !c.Held {
+			edits, last = append(edits, editBetween(beneath.Run, c.Run)), c
+		}
+		beneath, c.Held, c.Edits = c, true, nil
+	}
+	if last == nil || sameFile(withEdits(base, edits...), base) {
+		return
+	}
+	variables := &api.SettingsChange{Run: withEdits(base, edits...), Revision: last.Revision, Author: last.Author, Made: last.Made}
+	tr.Changes = slices.Insert(tr.Changes, slices.Index(tr.Changes, last), variables)
+	for _, c := range tr.Changes[slices.Index(tr.Changes, last):] {
+		if c.Run != nil {
+			tr.SettingsRevision++
+			c.Contains, c.Revision = lists.Newest(append(slices.Clone(c.Contains), c.Revision), maxContained), tr.SettingsRevision
+		}
+	}
+}
+
+// editBetween returns how the plain variables of two run sections differ. It leaves out those that either has as secrets.
+func editBetween(from, to *api.Run) *api.VariableEdit {
+	edit := &api.VariableEdit{Set: map[string]string{}}
+	for _, name := range fleet.DifferingKeys(from.Env, to.Env) {
+		if value, isSet := to.Env[name]; from.Secrets[name] != nil || to.Secrets[name] != nil {
+			continue
+		} else if isSet {
+			edit.Set[name] = value
+		} else {
+			edit.Unset = append(edit.Unset, name)
+		}
+	}
+	return edit
+}
+
 // letEditsPassFreeze follows the abort of a train. Its freeze is to keep commits back, and the abort may have been meant to make way for an
 // order to set variables that was waiting.
 func (tr Editor) letEditsPassFreeze() {

@@ -99,12 +99,14 @@ func keepsPassingACommit(svc *state.Service) bool {
 	const mostPasses = 3
 	passes := 0
 	for _, r := range slices.Backward(svc.Rollouts) {
-		if r.StageIndex > 0 {
+		if r.StageIndex > 0 || fleet.IsRotation(r) || fleet.IsRestart(r) {
 			continue
 		} else if !r.SettingsOnly {
 			return false
 		} else if passes++; passes == mostPasses {
-			return slices.ContainsFunc(svc.Line(), func(e *judge.Entry) bool { return e.Waits && e.Built != nil && e.Built.FleetMs < r.Accepted.FleetMs })
+			return slices.ContainsFunc(svc.Line(), func(e *judge.Entry) bool {
+				return e.Waits && e.Built != nil && e.Built.FleetMs < r.Accepted.FleetMs && svc.Shippable(e.Commit)
+			})
 		}
 	}
 	return false

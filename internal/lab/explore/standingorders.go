@@ -19,12 +19,13 @@ func (c *checker) checkStandingOrders() {
 			w.violate("P4", "rollout %s has ended while it was paused, and nothing keeps its release from going out again", r.Id)
 		}
 	}
-	for _, h := range w.hotfixes {
-		if h.ended || len(h.merges) > 0 || svc.Stable().GetBuild() != h.build.id {
+	for _, record := range svc.Hotfixes { // A restore may have lost others.
+		h := w.hotfixes[record.Id]
+		if h == nil || record.Build == "" || h.ended || len(h.merges) > 0 || svc.Stable().GetBuild() != h.build.id {
 			continue
 		}
 		for _, run := range svc.CurrentCanaryRuns() {
-			if run.Commit != "" {
+			if run.Commit != "" && run.Started.FleetMs == w.Log.Truth.Now().FleetMs {
 				w.violate("P4", "canary run %s takes the hotfix %s, which nobody has merged, from its hosts", run.Id, fleet.Short(h.build.id))
 			}
 		}
