@@ -5974,7 +5974,9 @@ type Ending struct {
 	// For a success: the hosts that counted, and all those that it names as out of the count.
 	AllCount uint32 `protobuf:"varint,9302,opt,name=all_count,json=allCount,proto3" json:"all_count,omitempty"`
 	// For a stall: hosts were lost after their switch, and the rollout made way for one that does not count them.
-	LostHosts     bool `protobuf:"varint,9303,opt,name=lost_hosts,json=lostHosts,proto3" json:"lost_hosts,omitempty"`
+	LostHosts bool `protobuf:"varint,9303,opt,name=lost_hosts,json=lostHosts,proto3" json:"lost_hosts,omitempty"`
+	// For a stall: the build has done badly more than once, never beside a control. It is not barred, but only a person has it tried again.
+	AwaitsPerson  bool `protobuf:"varint,11400,opt,name=awaits_person,json=awaitsPerson,proto3" json:"awaits_person,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6117,6 +6119,13 @@ func (x *Ending) GetAllCount() uint32 {
 func (x *Ending) GetLostHosts() bool {
 	if x != nil {
 		return x.LostHosts
+	}
+	return false
+}
+
+func (x *Ending) GetAwaitsPerson() bool {
+	if x != nil {
+		return x.AwaitsPerson
 	}
 	return false
 }
@@ -9052,7 +9061,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\bfindings\x18\x05 \x03(\tR\bfindings\x12'\n" +
 	"\x0ffailures_before\x18\x06 \x01(\rR\x0efailuresBefore\x12\x1f\n" +
 	"\vextra_hosts\x18\a \x01(\rR\n" +
-	"extraHosts\"\xdd\x04\n" +
+	"extraHosts\"\x83\x05\n" +
 	"\x06Ending\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.fleetwave.v1.OutcomeR\aoutcome\x12)\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
@@ -9070,7 +9079,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\x04left\x18\xd5H \x03(\tR\x04left\x12\x1c\n" +
 	"\tall_count\x18\xd6H \x01(\rR\ballCount\x12\x1e\n" +
 	"\n" +
-	"lost_hosts\x18\xd7H \x01(\bR\tlostHosts\"\xc7\x02\n" +
+	"lost_hosts\x18\xd7H \x01(\bR\tlostHosts\x12$\n" +
+	"\rawaits_person\x18\x88Y \x01(\bR\fawaitsPerson\"\xc7\x02\n" +
 	"\bIncident\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.fleetwave.v1.Incident.KindR\x04kind\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12)\n" +

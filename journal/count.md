@@ -53,6 +53,10 @@ These are simulated days, from `fleetwave-lab table FILE --seeds 1,2`. The rule'
 | Day | Median before | Median now | Slowest 1% before | Slowest 1% now |
 |---|--:|--:|--:|--:|
 | `hosts/sim-rack-lost` | 206, 203 | 206, 204 | 276, 249 | 362, 313 |
+| `hosts/sim-region-lost` | 206, 202 | 206, 204 | 276, 250 | 362, 314 |
+| `days/rough` | 929, 868 | 929, 868 | 1,113, 1,117 | 1,113, 1,117 |
+
+So a loss during a rollout costs the slowest commits about one rollout, and the median nothing. In `days/rough` the rack was lost at a moment when that cost no rollout. No run had a violation.
 
 - A scale-in of over 0.5% of the hosts that have switched costs a rollout, and a second one straight afterwards freezes the service.
 - A chain's rollback waits for up to half of its deadline for a frontend host that has died since the frontend's rollout began.

@@ -55,7 +55,7 @@ That shows that the cause suffices. The real run's figures are lost, so it canno
 
 Canaries come back to the stable release in the same way, and did the same harm in that test. They are often a last wave's only control, so they were left out only for 30 s after a switch.
 **That was taken back.** It also left out canaries that had come back before the rollout began, so a bad build that was shipped just then was not barred, and `TestACommitWhoseRequestsFailIsCaughtOnTheCanaries` failed.
-To leave out only those that come back during the wave is untried. The fault is open as [LD2](../test/knownbugs/LD2).
+Only those that come back during the wave are [now left out](bugs/LD2-canaries-that-came-back-were-a-control.md).
 
 ## Also found
 

@@ -32,3 +32,5 @@ Somebody else read the change, and ran that seed and H5's reproduction. Nothing 
 Somebody else had a build end its agent, its supervisor and itself 5 s after each start, on real processes. In fleets of 1, 2, 3 and 5 hosts it was rolled back for its failures, on two hosts at most, and so it was behind a relay
 of version 0.1.0. `rollout.TestABuildThatTakesEveryHostDownIsBarredOnTheFirstTwo` keeps that. The fix's test fails without it. By reading, a build that takes one host down and crashes on one other stalls, and is not
 barred, if the third loss takes longer than the rollout waits.
+
+**Later.** Power cuts no longer bar a build at all: see [a bar needs a control](../undecided.md). Two crashes on each of two hosts still do.

@@ -194,10 +194,14 @@ func (t *Term) PauseForBaseline(svc *state.Service, stage int) Wait {
 
 // outageMayExplainComparison reports whether a failed comparison must bar nothing.
 func (p *progress) outageMayExplainComparison() bool {
+	return p.isSparedAsFirst() || !p.comparisonHasControl() && !(p.followsPause() && p.limits.keptAlone())
+}
+
+// comparisonHasControl reports whether the old hosts did well in the same time for which a comparison has failed.
+func (p *progress) comparisonHasControl() bool {
 	// A look-back that is not known has not been waited out, and an early wave tends to take the same hosts as the one before it.
 	marked := !p.hasFreshBaseline() && slices.ContainsFunc(p.comparisons, func(c comparisonState) bool { return hidesItsLookBack(c.query) })
-	hasControl := p.failedBesideOldHosts() && !p.limits.mayBeBrokenBeside() && !marked
-	return p.isSparedAsFirst() || !hasControl && !(p.followsPause() && p.limits.keptAlone())
+	return p.failedBesideOldHosts() && !p.limits.mayBeBrokenBeside() && !marked
 }
 
 func (p *progress) failedBesideOldHosts() bool {

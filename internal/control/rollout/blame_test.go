@@ -379,8 +379,8 @@ func TestASecondHostThatGoesDownGetsTimeToComeBackBeforeAThirdIsAdded(t *testing
 	r.wantExposed(v2, 2)
 }
 
-func TestAHostThatGoesDownTwiceAccusesABuildOnlyIfAnotherHasToo(t *testing.T) {
-	for wentDown, cause := range map[int]api.Cause{1: api.Cause_CAUSE_UNSPECIFIED, 2: api.Cause_CAUSE_VERDICT} {
+func TestAHostThatGoesDownTwiceEndsARolloutOnlyIfAnotherHasTooAndBarsNothing(t *testing.T) {
+	for wentDown, cause := range map[int]api.Cause{1: api.Cause_CAUSE_UNSPECIFIED, 2: api.Cause_CAUSE_STALLED} {
 		r, v2 := secondRollout(t, 40, 20*time.Second)
 		r.runUntil("the second wave", func() bool { return len(r.exposed(v2)) == 20 })
 		failing, down := r.exposed(v2)[:2], roaring.New()
@@ -400,13 +400,13 @@ func TestAHostThatGoesDownTwiceAccusesABuildOnlyIfAnotherHasToo(t *testing.T) {
 	}
 }
 
-func TestABuildThatTakesEveryHostDownIsBarredOnTheFirstTwo(t *testing.T) {
+func TestABuildThatTakesEveryHostDownIsStoppedOnTheFirstTwo(t *testing.T) {
 	for _, hosts := range []int{1, 2, 3, 24} {
 		r, v2 := secondRollout(t, hosts, 20*time.Second)
 		r.afterStep = func() {
-			for _, h := range r.exposed(v2) {
+			for _, h := range r.hosts {
 				if h.serving.GetId() == v2.Release.Id && r.Time >= h.since+5*time.Second {
-					h.fail(v2.Release)
+					h.fail(h.serving)
 				}
 			}
 		}
@@ -417,8 +417,11 @@ func TestABuildThatTakesEveryHostDownIsBarredOnTheFirstTwo(t *testing.T) {
 				}
 			}
 		}
-		r.wantEnd(v2, api.Cause_CAUSE_VERDICT, time.Minute)
+		r.wantEnd(v2, api.Cause_CAUSE_STALLED, time.Minute)
 		r.wantExposed(v2, min(hosts, 2))
+		again := r.ship("v2")
+		r.wantLeftToPerson(again, time.Minute)
+		r.wantExposed(again, min(hosts, 2))
 	}
 }
 
@@ -436,16 +439,16 @@ func (r *rig) failOnlyUnderTraffic() {
 	}
 }
 
-func TestABuildThatFailsOnlyUnderTrafficStallsOnceAndIsThenBarred(t *testing.T) {
+func TestABuildThatFailsOnlyUnderTrafficStallsOnceAndThenAwaitsAPerson(t *testing.T) {
 	r, v2 := secondRollout(t, 24, 5*time.Second)
 	r.crashes = is("v2")
 	r.failOnlyUnderTraffic()
 	r.wantEnd(v2, api.Cause_CAUSE_STALLED, 10*time.Second)
-	r.wantEnd(r.ship("v2"), api.Cause_CAUSE_VERDICT, 10*time.Second)
+	r.wantLeftToPerson(r.ship("v2"), 10*time.Second)
 }
 
 // The second host has less traffic, so it has failed only once when the first gives up.
-func TestABuildThatFailsUnderUnevenTrafficIsBarredTheSecondTime(t *testing.T) {
+func TestABuildThatFailsUnderUnevenTrafficAwaitsAPersonTheSecondTime(t *testing.T) {
 	r, v2 := secondRollout(t, 2, time.Minute)
 	r.failOnlyUnderTraffic()
 	r.afterStep = func() {
@@ -456,7 +459,7 @@ func TestABuildThatFailsUnderUnevenTrafficIsBarredTheSecondTime(t *testing.T) {
 		}
 	}
 	r.wantEnd(v2, api.Cause_CAUSE_STALLED, 2*time.Minute)
-	r.wantEnd(r.ship("v2"), api.Cause_CAUSE_VERDICT, 2*time.Minute)
+	r.wantLeftToPerson(r.ship("v2"), 2*time.Minute)
 }
 
 func TestAStallUnderTrafficIsNoEvidenceAgainstAnUnrelatedBuild(t *testing.T) {
@@ -464,11 +467,13 @@ func TestAStallUnderTrafficIsNoEvidenceAgainstAnUnrelatedBuild(t *testing.T) {
 	r.crashes = is("v2", "v3")
 	r.failOnlyUnderTraffic()
 	r.wantEnd(v2, api.Cause_CAUSE_STALLED, 10*time.Second)
-	r.wantEnd(r.ship("v3"), api.Cause_CAUSE_STALLED, 10*time.Second)
+	if r.wantEnd(r.ship("v3"), api.Cause_CAUSE_STALLED, 10*time.Second); r.awaitsPerson("v3") {
+		t.Error("it has had only one try")
+	}
 }
 
 func TestAStallForOneHostsAccidentIsNoEvidenceAgainstTheBuild(t *testing.T) {
-	for hosts, cause := range map[int]api.Cause{1: api.Cause_CAUSE_VERDICT, 2: api.Cause_CAUSE_STALLED, 24: api.Cause_CAUSE_STALLED} {
+	for hosts, counts := range map[int]bool{1: true, 2: false, 24: false} {
 		r, v2 := secondRollout(t, hosts, 5*time.Second)
 		r.runUntil("a wave", func() bool { return len(v2.Waves) > 0 })
 		unlucky := r.hosts[slices.IndexFunc(r.hosts, func(h *host) bool { return fleet.Assign(r.Svc().Goal, h.Node).Release.Id == v2.Release.Id })]
@@ -476,7 +481,9 @@ func TestAStallForOneHostsAccidentIsNoEvidenceAgainstTheBuild(t *testing.T) {
 		r.failOnlyUnderTraffic()
 		r.wantEnd(v2, api.Cause_CAUSE_STALLED, time.Minute)
 		r.crashes = is("v2") // One outage meets the next rollout.
-		r.wantEnd(r.ship("v2"), cause, time.Minute)
+		if r.wantEnd(r.ship("v2"), api.Cause_CAUSE_STALLED, time.Minute); r.awaitsPerson("v2") != counts {
+			t.Errorf("among %d hosts: %v", hosts, r.Svc().Latest().Ending)
+		}
 	}
 }
 
@@ -491,7 +498,7 @@ func TestAStallUnderTrafficCountsAgainstALaterBuildWithTheSameCommits(t *testing
 	stalled := r.Svc().Latest()
 	r.land("next")
 	r.runUntil("another ending", func() bool { return r.Svc().Latest().Id != stalled.Id && r.Svc().Running() == nil })
-	if last := r.Svc().Latest(); last.Release.Build == stalled.Release.Build || last.Ending.Cause != api.Cause_CAUSE_VERDICT {
+	if last := r.Svc().Latest(); last.Release.Build == stalled.Release.Build || !last.Ending.AwaitsPerson {
 		t.Errorf("the next rollout is %v", last)
 	}
 }

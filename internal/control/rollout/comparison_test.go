@@ -106,14 +106,14 @@ func TestAnOutageThatFailsAComparisonInTheLastWaveBarsNothing(t *testing.T) {
 	}
 }
 
-func TestABuildThatFailsAComparisonInALastWaveIsBarredInALaterRollout(t *testing.T) {
+func TestABuildThatFailsAComparisonInALastWaveIsBarredLaterOnlyBesideAControl(t *testing.T) {
 	for onlyEverywhere, rollouts := range map[bool]int{false: 2, true: 3} {
 		r := newComparisonRig(t, []float64{100}, func(q *rollout.Analysis) bool {
 			return is("c2")(nil, q.New.Build) && (!onlyEverywhere || q.Old.AsOfUnixMs != 0)
 		})
 		r.land("c2")
 		r.runFor(10 * time.Minute)
-		if got := len(r.Svc().Rollouts) - 1; got != rollouts || r.Svc().Barred(statetest.BuildID("c2")) == nil {
+		if got := len(r.Svc().Rollouts) - 1; got != rollouts || r.awaitsPerson("c2") != onlyEverywhere || (len(r.Svc().Bars) > 0) == onlyEverywhere {
 			t.Errorf("after %d rollouts, and not %d, the bars are %v", got, rollouts, r.Svc().Bars)
 		}
 	}
@@ -142,7 +142,7 @@ func TestARetryIsNotComparedWithTheTimeWhenItsOwnBuildRan(t *testing.T) {
 		r := newRigWithAPast(t, waves, is("c2"))
 		r.land("c2")
 		r.runFor(10 * time.Minute)
-		if r.Svc().Barred(statetest.BuildID("c2")) == nil {
+		if !r.awaitsPerson("c2") {
 			t.Fatalf("with the waves %v, the last rollout ended with %v", waves, r.Svc().Latest().Ending)
 		}
 		r.land("fix")
@@ -151,12 +151,12 @@ func TestARetryIsNotComparedWithTheTimeWhenItsOwnBuildRan(t *testing.T) {
 }
 
 // The second commit has the fault of the first, which shows only when every host has it.
-func TestABuildIsNotComparedWithTheTimeOfABarredOne(t *testing.T) {
+func TestABuildIsNotComparedWithTheTimeOfOneThatAwaitsAPerson(t *testing.T) {
 	r := newRigWithAPast(t, []float64{25, 100}, is("bad", "on-top"))
 	r.land("bad")
-	r.runUntil("a bar", func() bool { return len(r.Svc().Bars) > 0 })
+	r.runUntil("its last try", func() bool { return r.awaitsPerson("bad") })
 	r.land("on-top")
-	if r.runFor(10 * time.Minute); r.Svc().Barred(statetest.BuildID("on-top")) == nil {
+	if r.runFor(10 * time.Minute); !r.awaitsPerson("on-top") {
 		t.Fatalf("the last rollout ended with %v", r.Svc().Latest().Ending)
 	}
 	r.land("fix")
@@ -291,7 +291,7 @@ func TestACommitLateInALastingOutageIsNotBarred(t *testing.T) {
 	}
 }
 
-func TestABadBuildIsBarredByALimitWhicheverHostsItHarms(t *testing.T) {
+func TestABadBuildIsStoppedByALimitWhicheverHostsItHarms(t *testing.T) {
 	isBad := func(h *host) bool { return h.serving != nil && h.serving.Commit != "c1" }
 	for name, c := range map[string]struct {
 		isHigh   func(*rig, *host) bool
@@ -308,9 +308,12 @@ func TestABadBuildIsBarredByALimitWhicheverHostsItHarms(t *testing.T) {
 				r := newGaugeRig(t, spec, 20*time.Second, c.isHigh)
 				r.land("bad")
 				r.landEveryMinute(laterCommits)
-				r.runUntil("a bar", func() bool { return len(r.Svc().Bars) > 0 })
-				first := slices.IndexFunc(r.Svc().Rollouts, func(o *api.Rollout) bool { return o.Ending.GetCause() == api.Cause_CAUSE_VERDICT })
-				if first != c.rollouts || r.Svc().Stable().Commit != "c1" {
+				endsItsTries := func(o *api.Rollout) bool {
+					return o.Ending.GetCause() == api.Cause_CAUSE_VERDICT || o.Ending.GetAwaitsPerson()
+				}
+				r.runUntil("its last try", func() bool { return slices.ContainsFunc(r.Svc().Rollouts, endsItsTries) })
+				first := slices.IndexFunc(r.Svc().Rollouts, endsItsTries)
+				if first != c.rollouts || (len(r.Svc().Bars) > 0) != (name == "its own") || r.Svc().Stable().Commit != "c1" {
 					t.Errorf("%s, by %s: the verdict came in rollout %d, and %s is stable", name, spec.Name, first, r.Svc().Stable().Commit)
 				}
 			}
@@ -351,7 +354,7 @@ func TestThePauseIsAsLongAsTheQueryLooksBack(t *testing.T) {
 		return !slices.ContainsFunc(r.hosts, func(h *host) bool { return h.serving.GetCommit() != "bad" })
 	})
 	r.land("bad")
-	if r.runFor((10 + 2*10 + 15) * time.Minute); len(r.Svc().Bars) == 0 { // The first figure and each first wave take ten minutes.
+	if r.runFor((10 + 2*10 + 15) * time.Minute); !r.awaitsPerson("bad") { // The first figure and each first wave take ten minutes.
 		t.Errorf("the bad build's last rollout ended with %v", r.Svc().Latest().Ending)
 	}
 
@@ -418,7 +421,7 @@ func TestABuildIsNotComparedWithItsOwnUnjudgedLastWave(t *testing.T) {
 		mend := spoil(r)
 		wantCause(t, r.ending(r.Svc().Running()), api.Cause_CAUSE_DEADLINE)
 		mend()
-		if r.runFor(13 * time.Minute); r.Svc().Barred(statetest.BuildID("bad")) == nil {
+		if r.runFor(13 * time.Minute); !r.awaitsPerson("bad") {
 			t.Errorf("after %s, the last rollout ended with %v", name, r.Svc().Latest().Ending)
 		}
 	}
@@ -518,7 +521,7 @@ func TestABuildIsNotComparedWithALastWaveThatABareMajorityEnded(t *testing.T) {
 	wantCause(t, r.ending(r.Svc().Running()), api.Cause_CAUSE_UNCONFIRMED)
 	r.hosts[7].dead, r.cannotMakeDurable = false, false
 	r.elect()
-	if r.runFor(7 * time.Minute); r.Svc().Barred(statetest.BuildID("bad")) == nil {
+	if r.runFor(7 * time.Minute); !r.awaitsPerson("bad") {
 		t.Errorf("the last rollout ended with %v", r.Svc().Latest().Ending)
 	}
 }
@@ -554,7 +557,7 @@ func TestACommitThatKeepsLackingDataDoesNotHoldBackSettings(t *testing.T) {
 }
 
 // The query has data only while there are errors, and the build causes them on every host.
-func TestABuildThatHarmsTheOldHostsIsBarredByALimitThatMayLackData(t *testing.T) {
+func TestABuildThatHarmsTheOldHostsIsStoppedByALimitThatMayLackData(t *testing.T) {
 	mayLackData := fleet.ShallowCopy(byLimit)
 	mayLackData.PassIfMissing = true
 	r := newGaugeRig(t, mayLackData, 20*time.Second, func(r *rig, _ *host) bool {
@@ -568,7 +571,7 @@ func TestABuildThatHarmsTheOldHostsIsBarredByALimitThatMayLackData(t *testing.T)
 		return rollout.Finding{}
 	}
 	r.land("bad")
-	if r.runFor(7 * time.Minute); r.Svc().Barred(statetest.BuildID("bad")) == nil {
+	if r.runFor(7 * time.Minute); !r.awaitsPerson("bad") {
 		t.Errorf("the last rollout ended with %v", r.Svc().Latest().Ending)
 	}
 }
@@ -653,7 +656,7 @@ func TestABadBuildIsNotComparedWithItselfHoweverFarTheComparisonLooksBack(t *tes
 		r.untilWave(1)
 		wantCause(t, r.ending(r.Svc().Running()), api.Cause_CAUSE_STALLED)
 		// Each of two more rollouts waits for the marks of the last to clear, and then for its first wave.
-		if r.runFor(25*time.Minute + 4*fleet.MostLookBack(r.Svc().Spec.Policy)); r.Svc().Barred(statetest.BuildID("bad")) == nil {
+		if r.runFor(25*time.Minute + 4*fleet.MostLookBack(r.Svc().Spec.Policy)); !r.awaitsPerson("bad") {
 			t.Errorf("looking back for %v, the last rollout ended with %v", looksBack, r.Svc().Latest().Ending)
 		}
 	}

@@ -19,7 +19,7 @@
 //	widening.go     when a wave whose only host fails requests takes another
 //	baseline.go     what a last wave is compared with; figures.go measures that
 //	turns.go        which hosts may switch, under max_unavailable and min_healthy
-//	verdict.go      when to roll back, on the grounds in evidence.go and secondhost.go
+//	verdict.go      when to roll back, on the grounds in evidence.go and secondhost.go; undecided.go says when that bars nothing
 //	attestation.go  the proofs that a success needs; servedbakes.go says which may be from before a reboot
 //	victims.go      which lost hosts stay in the count; leavers.go has those that left the fleet, and firstrack.go the next try
 //	stragglers.go   which hosts are far behind; hostnotes.go puts these findings in the log

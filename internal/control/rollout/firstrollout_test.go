@@ -46,8 +46,8 @@ func TestTwoBadBuildsDoNotTakeTurnsInAStagesFirstRollouts(t *testing.T) {
 	for _, o := range r.Svc().Rollouts {
 		tries += int(o.StageIndex)
 	}
-	if cause := r.Svc().Latest().Ending.GetCause(); tries > 4 || cause != api.Cause_CAUSE_VERDICT {
-		t.Errorf("the stage had %d rollouts, and the last ended with %v", tries, cause)
+	if last := r.Svc().Latest().Ending; tries > 4 || !last.GetAwaitsPerson() {
+		t.Errorf("the stage had %d rollouts, and the last ended with %v", tries, last)
 	}
 }
 

@@ -12,40 +12,41 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet/traffic"
 )
 
-// A build is barred only if the stable release has been seen to do well, beside it or between two of its failures. A pause shows
-// nothing, since an outage can outlast it.
-//
-// Without a control, an outage of the traffic looks just like a bad build, so the first such verdict bars nothing. But some faults show
-// only once every host has the build. So a later one counts, if the stable release has done well in between.
+// Without a control, an outage of the traffic looks just like a bad build, so the first such finding only stalls the rollout. But some faults
+// show only once every host has the build. So a later one ends the build's tries (undecided.go), if the stable release has done well in
+// between. A pause shows nothing, since an outage can outlast it.
 //
 // A build may also harm its control, as when it overloads a database. So from the third rollout on, the first wave has no hosts at
 // first, and the stable release is watched alone.
 
 // controlHistory is what a leader has seen of the hosts that ran the stable release during a rollout's early waves.
-type controlHistory struct{ watched, wasWorse, wasWellAlone bool }
+type controlHistory struct{ watched, wasWorse, wasWellAlone, hadNoTimeAlone bool }
 
 func (p *progress) watchControl() {
 	c, seen := &p.control, p.traffic.watch
 	c.watched = c.watched || !track.InLastWave(p.Rollout) && seen.ControlRequests > 0
 	c.wasWorse = c.wasWorse || seen.ControlIsWorse || seen.ControlFails
+	if len(p.Waves) == 0 {
+		c.hadNoTimeAlone = p.traffic.decides() && p.Previous != nil && p.Now()+p.timeAlone() >= p.nextWaveDue()
+	}
 	if p.watchesStableAlone() {
 		c.wasWellAlone = !c.wasWorse && seen.ControlRequests >= traffic.MinPast
 	}
 }
 
-// outageMayExplainTraffic reports whether a bad verdict must bar nothing.
+// outageMayExplainTraffic reports whether bad traffic says too little to end the build's tries.
 func (p *progress) outageMayExplainTraffic() bool {
 	stableWasWell := p.control.wasWellAlone || p.control.watched && !p.control.wasWorse
 	return !p.traffic.watch.Controlled && (!stableWasWell || len(p.unexplainedStalls()) == 0)
 }
 
-// outageMayExplainFailures reports whether failures on hosts must bar nothing.
+// outageMayExplainFailures reports the same of failures on hosts.
 func (p *progress) outageMayExplainFailures() bool {
 	return p.failedOnHosts(p.accusers()) != "" && p.isSparedAsFirst()
 }
 
 // isSparedAsFirst reports whether the stage has no stable release to show whether any program could have run. A later stage cannot leave
-// that open for ever: only a verdict takes the release out of the earlier ones, and lets the one before it through. There a pause must do.
+// that open for ever, since every release behind this one waits. There a person is asked after a pause.
 func (p *progress) isSparedAsFirst() bool {
 	if p.Previous != nil {
 		return false
@@ -60,9 +61,12 @@ func (p *progress) soonAfter(stalled *api.Rollout) bool {
 }
 
 // unexplainedStalls returns the earlier rollouts that have gone badly without a control, newest first. It leaves out those of
-// a build that has been barred since, because this one may be the fix.
+// a build that has since been barred or left to a person, because this one may be the fix.
 func (p *progress) unexplainedStalls() []*api.Rollout {
-	return slices.DeleteFunc(p.svc.WorseWithoutControl(p.Rollout), func(r *api.Rollout) bool { return p.svc.Barred(r.Release.Build) != nil })
+	return slices.DeleteFunc(p.svc.WorseWithoutControl(p.Rollout), func(r *api.Rollout) bool {
+		isLeftToPerson := r.Release.Build != p.Release.Build && AwaitsPerson(p.svc, r.Release.Build) != nil
+		return isLeftToPerson || p.svc.Barred(r.Release.Build) != nil
+	})
 }
 
 // timeAlone is how long the stable release is watched alone.
@@ -73,6 +77,11 @@ func (p *progress) timeAlone() time.Duration {
 // shouldWatchStableAlone reports whether the first wave is to open without hosts.
 func (p *progress) shouldWatchStableAlone() bool {
 	return p.traffic.decides() && p.Previous != nil && p.Now()+p.timeAlone() < p.nextWaveDue() && len(p.unexplainedStalls()) > 1
+}
+
+// hadNoTimeToWatchAlone reports whether the deadline keeps every further try of this rollout from learning more than the last two have.
+func (p *progress) hadNoTimeToWatchAlone() bool {
+	return p.control.hadNoTimeAlone && len(p.unexplainedStalls()) > 1
 }
 
 func (p *progress) watchesStableAlone() bool {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/rollout"
+	"github.com/fleetwave/fleetwave/internal/control/state/statetest"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -74,7 +75,10 @@ func TestNoOutageBarsABuildForLastingLong(t *testing.T) {
 			if r.runFor(15 * time.Minute); len(r.Svc().Bars) > 0 || len(r.Culprits()) > 0 || r.stageOf("sound") == "live" {
 				t.Fatalf("the commit is %s, the bars are %v, and the culprits %v", r.stageOf("sound"), r.Svc().Bars, r.Culprits())
 			}
-			outage = false
+			// There the stable build can never be watched alone, so the outage looks like a build that harms its control.
+			if outage = false; name == "one wave fills the deadline" && r.awaitsPerson("sound") {
+				r.Must(statetest.Start("sound"))
+			}
 			if r.runFor(15 * time.Minute); r.stageOf("sound") != "live" {
 				t.Errorf("the commit is waiting for %s", r.waitingFor())
 			}

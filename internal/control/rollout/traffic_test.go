@@ -133,14 +133,14 @@ func TestAnOutageOfTheTrafficInTheLastWaveBarsNothing(t *testing.T) {
 	}
 }
 
-func TestABuildWhoseTrafficIsWorseWithoutAControlIsRolledBackAtOnceAndBarredTheSecondTime(t *testing.T) {
+func TestABuildWhoseTrafficIsWorseWithoutAControlIsRolledBackAtOnceAndStoppedTheSecondTime(t *testing.T) {
 	for _, onlyEverywhere := range []bool{false, true} {
 		r := newTrafficRig(t, 100)
 		hasIt := func(h *host) bool { return h.serving.GetCommit() == "c2" }
 		lacksIt := func(h *host) bool { return !hasIt(h) }
 		r.serveTraffic(func(h *host) bool { return hasIt(h) && !(onlyEverywhere && slices.ContainsFunc(r.hosts, lacksIt)) })
 		r.mergeAndBuild("c2")
-		r.runUntil("a bar", func() bool { return len(r.Svc().Bars) > 0 })
+		r.runUntil("its last try", func() bool { return !onlyEverywhere && len(r.Svc().Bars) > 0 || onlyEverywhere && r.awaitsPerson("c2") })
 		tries := r.Svc().Rollouts[1:]
 		if took := fleet.Millis(tries[0].Ending.Ended.FleetMs - tries[0].Accepted.FleetMs); len(tries) != 2 || took > 15*time.Second {
 			t.Fatalf("it had %d rollouts, and the first took %v", len(tries), took)
@@ -148,19 +148,19 @@ func TestABuildWhoseTrafficIsWorseWithoutAControlIsRolledBackAtOnceAndBarredTheS
 		if exposed := len(r.exposed(tries[1])); !onlyEverywhere && exposed > len(r.hosts)/2 {
 			t.Errorf("the second rollout has reached %d hosts", exposed)
 		}
-		if r.Svc().CommitByID("c2").CulpritBecause == "" {
-			t.Error("its commit has not been named")
+		if named := r.Svc().CommitByID("c2").CulpritBecause != ""; named == onlyEverywhere {
+			t.Errorf("its commit has been named: %t", named)
 		}
 	}
 }
 
-func TestABuildThatHarmsItsControlTooIsBarredTheThirdTime(t *testing.T) {
+func TestABuildThatHarmsItsControlTooAwaitsAPersonTheThirdTime(t *testing.T) {
 	for _, waves := range [][]float64{{100}, {25, 100}} {
 		r := newTrafficRig(t, waves...)
 		overloadsTheDatabase := func(h *host) bool { return h.serving.GetCommit() == "c2" }
 		r.serveTraffic(func(*host) bool { return slices.ContainsFunc(r.hosts, overloadsTheDatabase) })
 		r.mergeAndBuild("c2")
-		r.runUntil("a bar", func() bool { return len(r.Svc().Bars) > 0 })
+		r.runUntil("its last try", func() bool { return r.awaitsPerson("c2") })
 		if tries := len(r.Svc().Rollouts) - 1; tries != 3 {
 			t.Errorf("with the waves %v it had %d rollouts", waves, tries)
 		}
@@ -303,13 +303,13 @@ func TestAStolenRelayCannotTurnASlowOutageIntoAConviction(t *testing.T) {
 	}
 }
 
-func TestABuildThatHarmsItsControlIsBarredAlthoughRequestsAreRare(t *testing.T) {
+func TestABuildThatHarmsItsControlIsStoppedAlthoughRequestsAreRare(t *testing.T) {
 	r := newTrafficRig(t, 25, 100)
 	overloadsTheDatabase := func(h *host) bool { return h.serving.GetCommit() == "c2" }
 	r.serveTraffic(func(*host) bool { return slices.ContainsFunc(r.hosts, overloadsTheDatabase) })
 	r.requestsEvery = 10 * time.Second
 	r.mergeAndBuild("c2")
-	r.runUntil("a bar", func() bool { return len(r.Svc().Bars) > 0 })
+	r.runUntil("its last try", func() bool { return r.awaitsPerson("c2") })
 }
 
 // Each host's requests are too few to raise its score before the last wave.

@@ -439,7 +439,7 @@ func (tr Editor) fail(cmd *api.Command, failure *api.Fail) error {
 		}
 		tr.EndRolledBack(cmd.Decided, cause, failure.Reason)
 		r.Ending.FailedOnlyUnderTraffic, r.Ending.WorseWithoutControl = failure.FailedOnlyUnderTraffic, failure.WorseWithoutControl
-		r.Ending.LostHosts = failure.LostHosts
+		r.Ending.LostHosts, r.Ending.AwaitsPerson = failure.LostHosts, failure.AwaitsPerson
 		if failure.Repeatable && cause == api.Cause_CAUSE_DEADLINE {
 			tr.giveWay(r)
 		}

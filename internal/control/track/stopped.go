@@ -28,6 +28,11 @@ func (tr *Track) turnedAwayFrom(stage int, release *api.Release) (reasons []stri
 	if tr.correctedDuringSoak(stage, release) {
 		reasons = append(reasons, "a setting that it brings was replaced before it had soaked")
 	}
+	for _, r := range tr.Rollouts {
+		if int(r.StageIndex) == stage && r.Release.Sequence == release.Sequence && r.Ending.GetAwaitsPerson() {
+			reasons = append(reasons, fmt.Sprintf("its rollout %s was undecided", r.Id))
+		}
+	}
 	// To thaw with nothing newer on its way is to ask for another try.
 	if r := tr.AbortedIn(stage, release); r != nil && (tr.codeSequence(tr.newestRelease()) > release.Sequence || tr.DueChanges() != nil) {
 		reasons = append(reasons, fmt.Sprintf("its rollout %s was aborted", r.Id))

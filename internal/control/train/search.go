@@ -35,7 +35,7 @@ func chooseCommit(svc *state.Service, waiting []*api.Commit) *api.Pick {
 	gaps, beyond := splitAtFailures(svc, waiting)
 	// If older commits had every fresh baseline, a fix would always be judged by figures that they have just spoilt.
 	stalled := rollout.LackedBaseline(svc, 0).GetEnding().GetWorseWithoutControl()
-	if c := newestReady(gaps, beyond); c != nil && svc.Shippable(c) && stalled {
+	if c := newestReady(gaps, beyond); c != nil && mayTry(svc, c) && stalled {
 		return &api.Pick{Seq: c.Seq, Because: "the newest ready commit, which goes first after the stable build has run alone"}
 	}
 	older := cmp.Or(bisect(gaps, waiting[len(waiting)-1].Seq), retryTimedOut(svc, gaps))
@@ -73,7 +73,7 @@ func splitAtFailures(svc *state.Service, waiting []*api.Commit) (gaps []gap, bey
 	timedOut, first := rollout.Timeouts(svc), svc.Floor()
 	for _, c := range waiting {
 		switch {
-		case svc.Line().Entry(c).Bar != nil || timedOut[c.Build] != 0 && c.Seq >= first:
+		case svc.Line().Entry(c).Bar != nil || (timedOut[c.Build] != 0 || rollout.AwaitsPerson(svc, c.Build) != nil) && c.Seq >= first:
 			gaps, beyond = append(gaps, gap{beyond, c}), nil
 		case svc.Shippable(c):
 			beyond = append(beyond, c)
@@ -114,7 +114,7 @@ func retryTimedOut(svc *state.Service, gaps []gap) *api.Pick {
 	timedOut := rollout.Timeouts(svc)
 	var oldest *api.Commit
 	for _, g := range gaps {
-		if c := g.failed; svc.Shippable(c) && (oldest == nil || timedOut[c.Build] <= timedOut[oldest.Build]) {
+		if c := g.failed; mayTry(svc, c) && (oldest == nil || timedOut[c.Build] <= timedOut[oldest.Build]) {
 			oldest = c
 		}
 	}
@@ -122,4 +122,8 @@ func retryTimedOut(svc *state.Service, gaps []gap) *api.Pick {
 		return nil
 	}
 	return &api.Pick{Seq: oldest.Seq, Because: "its last rollout ended without a verdict"}
+}
+
+func mayTry(svc *state.Service, c *api.Commit) bool {
+	return svc.Shippable(c) && rollout.AwaitsPerson(svc, c.Build) == nil
 }

@@ -289,6 +289,9 @@ func (t *Train) departWithCommit(svc *state.Service, waiting []*judge.Entry) rol
 		}
 	}
 	chosen := svc.Line().Entry(svc.Commit(pick.Seq))
+	if held := rollout.WaitForPerson(svc, chosen.Commit); held.What != "" {
+		return rollout.Decision{Wait: held}
+	}
 	if pause := pauseBeforeRetry(svc, chosen.Build); t.Now() < pause.Ends {
 		return rollout.Decision{Wait: pause}
 	}
@@ -406,7 +409,7 @@ func (t *Train) describeBlocked(svc *state.Service, blocked *roaring.Bitmap) str
 
 // whyNotReady says what must happen before the train can take a commit.
 func (t *Train) whyNotReady(svc *state.Service, e *judge.Entry, gated bool) rollout.Wait {
-	if earlier := waitForEarlier(svc, e); earlier.What != "" {
+	if earlier := cmp.Or(waitForEarlier(svc, e), rollout.WaitForPerson(svc, e.Commit)); earlier.What != "" {
 		return earlier
 	}
 	fault := e.Fault

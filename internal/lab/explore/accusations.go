@@ -47,8 +47,6 @@ type excuse struct {
 const (
 	hadBadSettings   = "it was rolled out with bad settings, and failed under them"
 	failedTwice      = "two hosts, or the only one, each had two separate accidents in its rollout (X5)"
-	failedInTwoTries = "it failed by accident on two hosts, in each of two rollouts in a row (T3)"
-	hadNoControl     = "it failed by accident in two rollouts, five minutes apart, with no stable release to compare (X50)"
 	cameAfterABadOne = "it came after a build that was rejected"
 	failedAlone      = "it failed three times by accident, where too few canaries were left for a trial"
 	lostItsTrial     = "it failed its whole trial by accident, and its parent did not"

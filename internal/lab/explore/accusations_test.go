@@ -76,18 +76,18 @@ func TestAVerdictIsExcusedOnlyByBadSettingsOrAKnownIssue(t *testing.T) {
 		{a: "rxxx", b: "rxxxr"}:                  "",
 		{a: "xrx", b: "x"}:                       "",
 		{a: "xrx", b: "xrx"}:                     failedTwice,
-		{a: "rprp", b: "rprp"}:                   failedTwice,
+		{a: "rprp", b: "rprp"}:                   "",
 		{a: "rprp", b: "rprp", endedAt: 602 * s}: "",
 		{a: "x", b: "x", first: true, stalledAt: 200 * s, wasBad: true}: "",
 		{a: "rprp", b: "xrx"}:                                 "",
 		{a: "rprx", b: "rprx"}:                                "",
 		{a: "x", b: "x", bad: true}:                           hadBadSettings,
 		{a: "xx", bad: true}:                                  "",
-		{a: "rxx", b: "rxx", stalledAt: 500 * s}:              failedInTwoTries,
+		{a: "rxx", b: "rxx", stalledAt: 500 * s}:              "",
 		{a: "rx", b: "rx", stalledAt: 500 * s}:                "",
 		{a: "xrx", b: "xrx", first: true}:                     "",
 		{a: "xxx", b: "xxx", first: true, stalledAt: 500 * s}: "",
-		{a: "xxx", b: "xxx", first: true, stalledAt: 200 * s}: hadNoControl,
+		{a: "xxx", b: "xxx", first: true, stalledAt: 200 * s}: "",
 	} {
 		w := newRun(0, busyPace, nil)
 		w.spec.Policy = &api.Policy{}

@@ -63,9 +63,11 @@ func (p *people) merge() {
 func (p *people) mergeFix() { p.push("an author", &commit{fixes: p.source.tree().unfixed}) }
 
 // fixAfterRevert merges another commit if a late revert has left the branch unable to ship: it has taken out a fix along with a
-// defect, or brought back a build that is barred.
+// defect, or brought back a build that is barred. So does an author whose build has been left to a person.
 func (p *people) fixAfterRevert() {
-	if head := p.source.head; head.byFleetwave && (!head.build.sound() || p.service().Barred(head.build.id) != nil) {
+	head, last := p.source.head, p.service().Latest()
+	isUndecided := last.GetEnding().GetAwaitsPerson() && last.Release.Build == head.build.id
+	if isUndecided || head.byFleetwave && (!head.build.sound() || p.service().Barred(head.build.id) != nil) {
 		p.mergeFix()
 	}
 }

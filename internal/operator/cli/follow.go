@@ -245,8 +245,10 @@ func adviceAfterRollback(r *api.Rollout) string {
 	case r.Ending.WorseWithoutControl && r.Previous == nil:
 		return "\nThe build may be shipped again: without a stable one, nothing shows whether it is at fault. To see what the program printed, run " +
 			"`fleetwave logs program " + r.Service + " --failing`."
+	case r.Ending.AwaitsPerson:
+		return "\nThe build is not barred, since outages would look the same. It is tried again only if you ship it."
 	case r.Ending.WorseWithoutControl:
-		return "\nThe build may be shipped again, and is barred if it then does worse while the stable build does not. " +
+		return "\nThe build may be shipped again, and is barred if it then does worse than the stable build beside it. " +
 			"If that too ends without a verdict, wait five minutes before the next try."
 	case r.Ending.LostHosts:
 		return "\nThe build is not barred. Its next try goes without those hosts, and begins with another whole rack. If that loses hosts too, the service is frozen."

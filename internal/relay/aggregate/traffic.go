@@ -19,7 +19,14 @@ type hostScore struct {
 	// A report is weighed only if the one before it came at warmAt or later.
 	warmAt time.Duration
 	warm   bool
+	// since is when the score began. isCanary is set for a control that leaves the stable release for each of its runs.
+	since    time.Duration
+	isCanary bool
 }
+
+// controlMayLag is how much later than most of a wave's hosts a canary may come to its release, and still be their control. One that
+// comes later would seem to have been spared whatever had slowed the others by then.
+const controlMayLag = 5 * time.Second
 
 func comparedCandidates(goal *api.Goal) (rollouts []string) {
 	for _, a := range goal.Assignments {
@@ -80,7 +87,7 @@ func (p *part) score(now time.Duration, t *api.HostTraffic) {
 		} else {
 			p.scores = append(p.scores, hostScore{
 				Score: traffic.NewScore(t.Past, t.Total), candidate: candidate, serves: t.Rollout,
-				warmAt: now + fleet.Millis(goal.Traffic.WarmUpMs),
+				warmAt: now + fleet.Millis(goal.Traffic.WarmUpMs), since: now, isCanary: fleet.IsCanaryGroup(p.sentAssignment.GetGroup()),
 			})
 		}
 	}
@@ -101,7 +108,7 @@ func (r *Relay) sumTraffic() (sums []*api.TrafficSum) {
 		return nil
 	}
 	type place struct{ candidate, region string }
-	byPlace := map[place]*api.TrafficSum{}
+	byPlace, began := map[place]*api.TrafficSum{}, r.whenWavesBegan()
 	for h := range r.eachHost {
 		for _, p := range h.parts {
 			for _, s := range p.scores {
@@ -115,11 +122,31 @@ func (r *Relay) sumTraffic() (sums []*api.TrafficSum) {
 				}
 				if s.serves == s.candidate {
 					s.AddTo(byPlace[at].Candidate)
-				} else {
+				} else if wave, known := began[s.candidate]; !s.isCanary || !known || s.since <= wave+controlMayLag {
 					s.AddTo(byPlace[at].Control)
 				}
 			}
 		}
 	}
 	return sums[:min(len(sums), traffic.MaxSums)]
+}
+
+// whenWavesBegan returns, for each rollout, the time by which half of the hosts that serve it here had begun to.
+func (r *Relay) whenWavesBegan() map[string]time.Duration {
+	times := map[string][]time.Duration{}
+	for h := range r.eachHost {
+		for _, p := range h.parts {
+			for _, s := range p.scores {
+				if s.serves == s.candidate && !s.isCanary {
+					times[s.candidate] = append(times[s.candidate], s.since)
+				}
+			}
+		}
+	}
+	began := map[string]time.Duration{}
+	for candidate, all := range times {
+		slices.Sort(all)
+		began[candidate] = all[len(all)/2]
+	}
+	return began
 }

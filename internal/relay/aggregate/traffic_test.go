@@ -73,6 +73,10 @@ func TestHostsThatComeBackFromATryoutAreNoControl(t *testing.T) {
 	comeBackAfterASlowTime(t, fleet.PinGroupPrefix+fleet.TryoutPrefix+"t1")
 }
 
+func TestCanariesThatComeBackDuringAWaveAreNoControl(t *testing.T) {
+	comeBackAfterASlowTime(t, fleet.CanaryPermitGroup(1))
+}
+
 func comeBackAfterASlowTime(t *testing.T, group string) {
 	b := newBench(t)
 	stable, next := &api.Release{Id: "old", Rollout: "r1"}, &api.Release{Id: "new", Rollout: "r2"}
