@@ -82,6 +82,8 @@ const (
 	Fact_KIND_AWAITS_EXIT Fact_Kind = 621
 	// The subject is a number, which is at least 2: so many old programs are draining here.
 	Fact_KIND_DRAINING Fact_Kind = 622
+	// There is no subject. An old program has yet to exit, and connections that were open at the switch may still reach it.
+	Fact_KIND_OLD_PROGRAM_ANSWERS Fact_Kind = 11400
 	// The subject is the stable release: it has failed to start beside a healthy program that was rolled back, which goes on serving.
 	Fact_KIND_KEEPS_ROLLED_BACK Fact_Kind = 640
 	// There is no subject. The service's home is data on this host, and the goal does not say so.
@@ -139,6 +141,7 @@ var (
 		620:   "KIND_KILLED",
 		621:   "KIND_AWAITS_EXIT",
 		622:   "KIND_DRAINING",
+		11400: "KIND_OLD_PROGRAM_ANSWERS",
 		640:   "KIND_KEEPS_ROLLED_BACK",
 		8100:  "KIND_KEEPS_HOME",
 		8101:  "KIND_FAILED_TO_STOP",
@@ -181,6 +184,7 @@ var (
 		"KIND_KILLED":               620,
 		"KIND_AWAITS_EXIT":          621,
 		"KIND_DRAINING":             622,
+		"KIND_OLD_PROGRAM_ANSWERS":  11400,
 		"KIND_KEEPS_ROLLED_BACK":    640,
 		"KIND_KEEPS_HOME":           8100,
 		"KIND_FAILED_TO_STOP":       8101,
@@ -2746,11 +2750,11 @@ const file_link_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12(\n" +
 	"\x05facts\x18\x03 \x03(\v2\x12.fleetwave.v1.FactR\x05facts\x12\x18\n" +
 	"\atrouble\x18\x04 \x01(\tR\atrouble\x12(\n" +
-	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\xe2\a\n" +
+	"\x05flows\x18\x05 \x03(\v2\x12.fleetwave.v1.FlowR\x05flows\"\x81\b\n" +
 	"\x04Fact\x12+\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x17.fleetwave.v1.Fact.KindR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\xfc\x06\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"\x9b\a\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2780,7 +2784,8 @@ const file_link_proto_rawDesc = "" +
 	"\x0eKIND_UNCHECKED\x10\x14\x12\x10\n" +
 	"\vKIND_KILLED\x10\xec\x04\x12\x15\n" +
 	"\x10KIND_AWAITS_EXIT\x10\xed\x04\x12\x12\n" +
-	"\rKIND_DRAINING\x10\xee\x04\x12\x1b\n" +
+	"\rKIND_DRAINING\x10\xee\x04\x12\x1d\n" +
+	"\x18KIND_OLD_PROGRAM_ANSWERS\x10\x88Y\x12\x1b\n" +
 	"\x16KIND_KEEPS_ROLLED_BACK\x10\x80\x05\x12\x14\n" +
 	"\x0fKIND_KEEPS_HOME\x10\xa4?\x12\x18\n" +
 	"\x13KIND_FAILED_TO_STOP\x10\xa5?\x12\x14\n" +

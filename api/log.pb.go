@@ -2930,7 +2930,9 @@ type Fail struct {
 	WorseWithoutControl    bool `protobuf:"varint,272,opt,name=worse_without_control,json=worseWithoutControl,proto3" json:"worse_without_control,omitempty"`
 	FailedWithinAWave      bool `protobuf:"varint,6300,opt,name=failed_within_a_wave,json=failedWithinAWave,proto3" json:"failed_within_a_wave,omitempty"`
 	// See Ending. failed_hosts then has those hosts.
-	LostHosts     bool `protobuf:"varint,9300,opt,name=lost_hosts,json=lostHosts,proto3" json:"lost_hosts,omitempty"`
+	LostHosts bool `protobuf:"varint,9300,opt,name=lost_hosts,json=lostHosts,proto3" json:"lost_hosts,omitempty"`
+	// See Ending.
+	AwaitsPerson  bool `protobuf:"varint,11400,opt,name=awaits_person,json=awaitsPerson,proto3" json:"awaits_person,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3024,6 +3026,13 @@ func (x *Fail) GetFailedWithinAWave() bool {
 func (x *Fail) GetLostHosts() bool {
 	if x != nil {
 		return x.LostHosts
+	}
+	return false
+}
+
+func (x *Fail) GetAwaitsPerson() bool {
+	if x != nil {
+		return x.AwaitsPerson
 	}
 	return false
 }
@@ -7354,7 +7363,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"@\n" +
 	"\x0eNameOldRelease\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x18\n" +
-	"\arelease\x18\x02 \x01(\tR\arelease\"\xea\x02\n" +
+	"\arelease\x18\x02 \x01(\tR\arelease\"\x90\x03\n" +
 	"\x04Fail\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12)\n" +
 	"\x05cause\x18\x02 \x01(\x0e2\x13.fleetwave.v1.CauseR\x05cause\x12\x16\n" +
@@ -7367,7 +7376,8 @@ const file_log_proto_rawDesc = "" +
 	"\x15worse_without_control\x18\x90\x02 \x01(\bR\x13worseWithoutControl\x120\n" +
 	"\x14failed_within_a_wave\x18\x9c1 \x01(\bR\x11failedWithinAWave\x12\x1e\n" +
 	"\n" +
-	"lost_hosts\x18\xd4H \x01(\bR\tlostHosts\":\n" +
+	"lost_hosts\x18\xd4H \x01(\bR\tlostHosts\x12$\n" +
+	"\rawaits_person\x18\x88Y \x01(\bR\fawaitsPerson\":\n" +
 	"\x10ReviewExclusions\x12\x12\n" +
 	"\x04away\x18\x01 \x01(\fR\x04away\x12\x12\n" +
 	"\x04back\x18\x02 \x01(\fR\x04back\"E\n" +

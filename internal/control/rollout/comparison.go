@@ -193,7 +193,7 @@ func (p *progress) waveCountsFrom(i int) time.Duration {
 	if wave.PromotedBy != "" {
 		return bakeEnds
 	}
-	from := fleet.Millis(wave.Reached.FleetMs) + p.lookBackInWave(i)
+	from := p.samplesCountFrom() + p.lookBackInWave(i)
 	if q := p.comparisons[i].query; q.UsesWindow || q.Shortens {
 		from += max(fleet.Millis(p.Policy.BakeMs), p.recordedWindow(i))
 	}
@@ -226,6 +226,9 @@ func (p *progress) completeAnalysis(i int, a *Analysis) {
 
 // waitForComparisons returns what keeps the open wave from passing them, once its bake is over. It is empty if nothing does.
 func (p *progress) waitForComparisons(name string) Wait {
+	if hosts := p.hostsWithOldAnswers(); !hosts.IsEmpty() && track.OpenWave(p.Rollout).PromotedBy == "" {
+		return Waitf("the old programs of %s to exit, since comparisons may still be reading those; `front: http` on each port avoids this (%s)", name, p.ListHosts(hosts))
+	}
 	for i, spec := range p.Policy.Comparisons {
 		if from := p.waveCountsFrom(i); p.Now() < from {
 			return Waitf("the comparison %s to see only the time since the hosts of %s switched", spec.Name, name).Until(from)

@@ -134,6 +134,14 @@ func TestAPowerCutBarsNothingThoughTheRuleHidesItsWitnesses(t *testing.T) {
 	r.untilWave(1)
 	r.runFor(time.Second)
 	r.setDead(true, inRegionA)
+	steer := func(action api.SteerRequest_Action) {
+		r.Must(&api.Command{By: "ann", Kind: &api.Command_Steer{Steer: &api.SteerRequest{Rollout: v1.Id, Action: action}}})
+	}
+	steer(api.SteerRequest_ACTION_PAUSE) // So it does not make way before a verdict could come.
+	if r.runFor(2 * time.Minute); v1.Ending != nil {
+		t.Fatal(v1.Ending)
+	}
+	steer(api.SteerRequest_ACTION_RESUME)
 	if ending := r.ending(v1); !ending.LostHosts || r.Svc().Barred(v1.Release.Build) != nil {
 		t.Error(ending)
 	}
@@ -302,5 +310,23 @@ func TestASilentHostMayStillServeWhatHasBeenRolledBack(t *testing.T) {
 	r.order(&api.Command{By: "ann", Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{Service: service, Reason: "bad"}}})
 	if r.runFor(30 * time.Second); !slices.Equal(r.HostNames(r.leader.MayServeUnheard(r.Svc())), []string{"h2"}) {
 		t.Errorf("only h2 may have the build, and not %v", r.leader.MayServeUnheard(r.Svc()))
+	}
+}
+
+func TestASilentHostIsListedWithThePortOfItsOwnRelease(t *testing.T) {
+	r := newRig(t, 6, nil)
+	r.applyChange(func(s *api.Service) { s.Run.Listen, s.Run.Front = ":8080", api.Run_FRONT_HTTP })
+	r.ending(r.ship("v1"))
+	r.Must(pinOf(false, "h1"))
+	r.applyChange(func(s *api.Service) { s.Run.Listen = ":9090" })
+	r.ending(r.ship("v2"))
+	r.setDead(true, func(*host) bool { return true })
+	r.runFor(10 * time.Second)
+	listed := map[string]int{}
+	for _, group := range r.leader.Endpoints(r.Svc()) {
+		listed[group.Run.Listen] += fleet.Count(group.Doubtful)
+	}
+	if listed[":8080"] != 1 || listed[":9090"] != 5 {
+		t.Errorf("the ports have %v hosts", listed)
 	}
 }

@@ -12,7 +12,7 @@
 //	turnsback.go    the turns of a rollback; deferrals.go and drains.go have those outside any rollout
 //	leftbehind.go   which old releases the goal must name
 //
-// A bake watches one release on some hosts (bake.go, with the signals in traffic.go and comparison.go). It is a canary run (canaryrun.go)
+// A bake watches one release on some hosts (bake.go, with the signals in traffic.go, comparison.go and oldanswers.go). It is a canary run (canaryrun.go)
 // or a running rollout (progress.go). A rollout also has:
 //
 //	waves.go        when a wave opens, and when it is finished; wavehosts.go chooses its hosts

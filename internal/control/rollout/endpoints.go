@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -21,8 +22,16 @@ func (t *Term) Endpoints(svc *state.Service) (all []Endpoints) {
 	name := svc.Name()
 	healthy := t.Reports.HostsWithAny(name, api.Fact_KIND_HEALTHY)
 	left := roaring.Or(healthy, t.Reports.HostsWithAny(name, api.Fact_KIND_SERVES))
-	if svc.Stable() != nil { // A program goes on serving without its agent.
-		left.Or(roaring.AndNot(svc.Members(), t.Reports.ReportingOn(name)))
+	// A program goes on serving without its agent. It is most likely the one that the goal assigns.
+	unheardOn := map[string]*roaring.Bitmap{}
+	if unheard := roaring.AndNot(svc.Members(), t.Reports.ReportingOn(name)); svc.Stable() != nil && !unheard.IsEmpty() {
+		for _, share := range fleet.Partition(svc.Goal) {
+			if share.Release != nil {
+				id := share.Release.Id
+				unheardOn[id] = roaring.Or(share.Followers(unheard), cmp.Or(unheardOn[id], roaring.New()))
+				left.Or(unheardOn[id])
+			}
+		}
 	}
 	left.And(svc.Members())
 	left.AndNot(roaring.Or(svc.Drained(), t.Reports.Hosts(name, api.Fact_KIND_STOPPING, "")))
@@ -39,7 +48,8 @@ func (t *Term) Endpoints(svc *state.Service) (all []Endpoints) {
 	}
 	for _, r := range slices.Concat(fleet.Releases(svc.Goal), svc.Good(), []*api.Release{svc.Latest().GetRelease()}) {
 		if r != nil && r.Run.GetListen() != usual.GetListen() {
-			add(r.Run, roaring.And(left, t.Reports.Hosts(name, api.Fact_KIND_SERVES, r.Id)))
+			serving := roaring.Or(t.Reports.Hosts(name, api.Fact_KIND_SERVES, r.Id), cmp.Or(unheardOn[r.Id], roaring.New()))
+			add(r.Run, roaring.And(left, serving))
 		}
 	}
 	add(usual, left)

@@ -76,11 +76,15 @@ func (ps *programs) oldProgramFacts() (facts []*api.Fact) {
 	if ps.overdueTrouble() != "" {
 		facts = append(facts, &api.Fact{Kind: api.Fact_KIND_AWAITS_EXIT})
 	}
-	draining := 0
+	draining, answers := 0, false
 	for _, p := range ps.supervisor.GetPrograms() {
 		if p.Phase == api.Program_PHASE_DRAINING {
 			draining++
+			answers = answers || fleet.KeepsConnections(p.Release.GetRun())
 		}
+	}
+	if answers {
+		facts = append(facts, &api.Fact{Kind: api.Fact_KIND_OLD_PROGRAM_ANSWERS})
 	}
 	if draining > 1 {
 		facts = append(facts, &api.Fact{Kind: api.Fact_KIND_DRAINING, Subject: strconv.Itoa(draining)})

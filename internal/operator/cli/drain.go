@@ -17,7 +17,10 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
-const checkDrainEvery = 500 * time.Millisecond
+const (
+	checkDrainEvery = 500 * time.Millisecond
+	namesPerRequest = 500
+)
 
 var errDrainEnded = errors.New("the drain has been ended, or its time was up, before all programs had been seen to stop")
 
@@ -38,6 +41,14 @@ func (a *app) drainHostsCommand() *cobra.Command {
 				return err
 			}
 			request.Key = key
+			var selected []*api.HostStatus
+			if andWait && request.Hosts != nil {
+				list, err := a.allHosts(ctx, &api.ListHostsRequest{Selector: request.Hosts, OnlyNodes: true}, 0)
+				if err != nil {
+					return orderError(err, key)
+				}
+				selected = list.Hosts
+			}
 			node, err := a.client.ChangeNode(ctx, request)
 			if err != nil {
 				return orderError(err, key)
@@ -46,7 +57,7 @@ func (a *app) drainHostsCommand() *cobra.Command {
 			if !andWait {
 				return a.showf(node, "Draining %s. Each service stops there in its turn, which `fleetwave hosts` shows.", hosts)
 			}
-			if err := a.awaitDrain(ctx, request); errors.Is(err, errDrainEnded) {
+			if err := a.awaitDrain(ctx, request, selected); errors.Is(err, errDrainEnded) {
 				return &exitError{ExitRolledBack, err}
 			} else if err != nil {
 				return afterOrder(err, "the drain was ordered, but has not been seen to finish")
@@ -96,22 +107,59 @@ func selectorOf(order *api.ChangeNodeRequest) *api.Selector {
 	return cmp.Or(order.Hosts, &api.Selector{Labels: map[string]*api.Values{"name": {AnyOf: []string{order.Name}}}})
 }
 
-// awaitDrain outlasts a change of leader. It says what it is waiting for whenever that changes.
-func (a *app) awaitDrain(ctx context.Context, order *api.ChangeNodeRequest) error {
-	selector := selectorOf(order)
+// drainedBy names the hosts of an order that has just been carried out, given those that its selector matched just before.
+func (a *app) drainedBy(ctx context.Context, order *api.ChangeNodeRequest, selected []*api.HostStatus) (names []string, err error) {
+	if order.Hosts == nil {
+		return []string{order.Name}, nil
+	}
+	list, err := a.allHosts(ctx, &api.ListHostsRequest{Selector: order.Hosts, OnlyNodes: true}, 0)
+	if err != nil {
+		return nil, err
+	}
+	for _, h := range slices.Concat(selected, slices.DeleteFunc(list.Hosts, func(h *api.HostStatus) bool { return h.Node.Drain == nil })) {
+		names = append(names, h.Node.Name)
+	}
+	slices.Sort(names)
+	return slices.Compact(names), nil
+}
+
+func (a *app) hostsNamed(ctx context.Context, names []string) (hosts []*api.HostStatus, err error) {
+	for some := range slices.Chunk(names, namesPerRequest) {
+		selector := &api.Selector{Labels: map[string]*api.Values{"name": {AnyOf: some}}}
+		list, err := a.allHosts(ctx, &api.ListHostsRequest{Selector: selector}, 0)
+		if err != nil {
+			return nil, err
+		}
+		hosts = append(hosts, list.Hosts...)
+	}
+	return hosts, nil
+}
+
+// awaitDrain follows the hosts that the order has drained, whatever becomes of their labels. It outlasts a change of leader, and says
+// what it is waiting for whenever that changes.
+func (a *app) awaitDrain(ctx context.Context, order *api.ChangeNodeRequest, selected []*api.HostStatus) error {
+	names, err := a.drainedBy(ctx, order, selected)
 	said, answeredAt := "", time.Now()
 	for wait.Sleep(ctx, checkDrainEvery) {
-		list, err := a.allHosts(ctx, &api.ListHostsRequest{Selector: selector}, 0)
+		var hosts []*api.HostStatus
+		if names == nil {
+			names, err = a.drainedBy(ctx, order, selected)
+		}
+		if names != nil {
+			hosts, err = a.hostsNamed(ctx, names)
+		}
 		if err != nil && time.Since(answeredAt) > time.Minute {
 			return err
 		} else if err != nil {
 			continue
 		}
 		answeredAt = time.Now()
-		if i := slices.IndexFunc(list.Hosts, func(h *api.HostStatus) bool { return h.Node.Drain == nil }); i >= 0 {
-			return fmt.Errorf("on %s %w", list.Hosts[i].Node.Name, errDrainEnded)
+		if i := slices.IndexFunc(hosts, func(h *api.HostStatus) bool { return h.Node.Drain == nil }); i >= 0 {
+			return fmt.Errorf("on %s %w", hosts[i].Node.Name, errDrainEnded)
+		} else if len(hosts) < max(1, len(names)) {
+			return errors.New("some of its hosts are no longer in the fleet, or no longer match")
 		}
-		pending := pendingDrain(list.Hosts)
+		pending := pendingDrain(hosts)
 		if pending == "" {
 			return nil
 		} else if pending != said {
