@@ -217,7 +217,7 @@ func checkRead(key string, read *api.Read, run *api.Run) error {
 // checkConfirmCommands is part of CheckInput.
 func checkConfirmCommands(run *api.Run) (problems error) {
 	for _, name := range ReadNames(run) {
-		problems = errors.Join(problems, checkShellText("run.reads."+name+".confirm.command", run.Reads[name].GetConfirmCommand(), filledInVariables(run)))
+		problems = errors.Join(problems, checkCommand("run.reads."+name+".confirm.command", run.Reads[name].GetConfirmCommand(), run))
 	}
 	return problems
 }

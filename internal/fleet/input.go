@@ -38,8 +38,8 @@ func CheckInput(s *api.Service) error {
 		CheckSelector("hosts", s.GetHosts()), CheckSelector("rollout.canary.hosts", s.GetPolicy().GetCanary().GetHosts()),
 		checkPaths("source.in_order", s.GetSource().GetInOrder()), checkEnvironment("run.env", s.Run, variableLayers(s.Run)[0]),
 		checkFiles(s), checkTryPolicy(s), checkConfirmCommands(s.Run), checkExternal(s.GetSource()),
-		checkShellText("run.command", s.Run.Command, filledInVariables(s.Run)),
-		checkShellText("run.health.command", s.Run.GetHealth().GetCommand(), filledInVariables(s.Run)),
+		checkCommand("run.command", s.Run.Command, s.Run),
+		checkCommand("run.health.command", s.Run.GetHealth().GetCommand(), s.Run),
 	}
 	need := func(ok bool, format string, args ...any) {
 		if !ok {

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"path"
 	"regexp"
@@ -8,6 +9,8 @@ import (
 	"strings"
 
 	"mvdan.cc/sh/v3/syntax"
+
+	"github.com/fleetwave/fleetwave/api"
 )
 
 // A shell has $PORT and $DATA in its environment, so hosts leave them to it. Version 0.3.0 filled them into a shell's text too, even where
@@ -42,6 +45,33 @@ func ExpandCommand(args []string, variables map[string]string) (expanded []strin
 		expanded = append(expanded, arg)
 	}
 	return expanded
+}
+
+// checkCommand refuses a command in which a variable would not come out as its author means.
+func checkCommand(key string, args []string, run *api.Run) error {
+	return cmp.Or(checkShellText(key, args, filledInVariables(run)), checkWords(key, args, run))
+}
+
+// checkWords refuses a list that names a variable of run.env, which nothing would fill in. A program would take the name for its password.
+// An argument that follows -c or has a space may be a script, and is left to whatever runs that.
+func checkWords(key string, args []string, run *api.Run) error {
+	for i, arg := range args {
+		if i > 0 && commandOption.MatchString(args[i-1]) || strings.ContainsAny(arg, " \n") {
+			continue
+		}
+		for _, reference := range variableReference.FindAllString(arg, -1) {
+			name := strings.Trim(reference, "${}")
+			states := func(layer *api.Override) bool {
+				_, isPlain := layer.Env[name]
+				return isPlain || layer.Secrets[name] != nil
+			}
+			if _, filledIn := filledInVariables(run)[name]; !filledIn && slices.ContainsFunc(variableLayers(run), states) {
+				return fmt.Errorf("%s is a list, so the program would get the text %s and not its value: write the command as one line, "+
+					"or have the program read its environment. For that very text, write it as one line with the text in single quotes", key, reference)
+			}
+		}
+	}
+	return nil
 }
 
 // checkShellText refuses a variable that a host would fill in although the shell's rules make it plain text.

@@ -31,3 +31,19 @@ func TestAQuotedVariableIsFilledInForAStoredReleaseAndRefusedInANewFile(t *testi
 		}
 	}
 }
+
+func TestAListThatNamesAVariableOfTheFileIsRefused(t *testing.T) {
+	for line, refused := range map[string]bool{
+		"db|--password|$PW": true, "db|--url=db://:${PW}@host": true, "db|$COLOUR": true,
+		"db|--port|$PORT": false, "db|$OTHER": false, "/bin/sh|-c|db $PW": false, "env|bash|-ec|$COLOUR": false,
+	} {
+		s := &api.Service{Name: "db", Run: &api.Run{
+			Command: strings.Split(line, "|"), Listen: ":80", Secrets: map[string]*api.SecretRef{"PW": {Name: "password"}},
+			Overrides: []*api.Override{{Hosts: &api.Selector{}, Env: map[string]string{"COLOUR": "red"}}},
+		}}
+		FillDefaults(s)
+		if err := CheckInput(s); refused != (err != nil && strings.Contains(err.Error(), "is a list")) {
+			t.Errorf("%s: %v", line, err)
+		}
+	}
+}

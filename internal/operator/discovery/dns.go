@@ -27,7 +27,7 @@ import (
 
 const (
 	zone = "fleetwave."
-	// addressZone has a name for each IP address, in hex, for SRV records to point to. No service's name has an even number of parts.
+	// addressZone has a name for each IP address, in hex, for SRV records to point to.
 	addressZone = "addr"
 	ttlSeconds  = uint32(fleet.ListingTTL / time.Second)
 	// maxAnswers hosts fit in one message. Of a larger service, each server keeps to a random part.
@@ -149,15 +149,11 @@ func (s *Server) addressesOf(ctx context.Context, parts []string) ([]netip.AddrP
 			return []netip.AddrPort{netip.AddrPortFrom(ip, 0)}, nil
 		}
 	}
-	if len(parts)%2 == 0 {
+	if len(parts) == 0 {
 		return nil, nil // Other names lie below it.
 	}
-	service, terms := parts[len(parts)-1], parts[:len(parts)-1]
-	all, err := s.lists.get(ctx, service)
-	if lower := strings.ToLower(service); connect.CodeOf(err) == connect.CodeNotFound && lower != service {
-		all, err = s.lists.get(ctx, lower) // Some resolvers mix the case of their queries.
-	}
-	endpoints := Usable(slices.DeleteFunc(slices.Clone(all), func(e *api.Endpoint) bool { return !matches(e, terms) }))
+	endpoints, err := s.lists.named(ctx, parts)
+	endpoints = Usable(endpoints)
 	if len(endpoints) > maxAnswers {
 		slices.SortFunc(endpoints, func(a, b *api.Endpoint) int {
 			return cmp.Compare(maphash.String(s.seed, a.Host), maphash.String(s.seed, b.Host))
@@ -165,16 +161,6 @@ func (s *Server) addressesOf(ctx context.Context, parts []string) ([]netip.AddrP
 		endpoints = endpoints[:maxAnswers]
 	}
 	return s.resolve(ctx, endpoints), err
-}
-
-func matches(e *api.Endpoint, valuesAndKeys []string) bool {
-	for term := range slices.Chunk(valuesAndKeys, 2) {
-		value, key := term[0], term[1]
-		if !strings.EqualFold(cmp.Or(e.Labels[key], e.Labels[strings.ToLower(key)]), value) {
-			return false
-		}
-	}
-	return true
 }
 
 // resolve leaves out the hosts whose names have never been found.

@@ -99,3 +99,32 @@ func TestALargeServiceIsAnsweredOverTCP(t *testing.T) {
 		t.Error("it answers for a name that is no service's")
 	}
 }
+
+func TestNamesWithDotsAndInMixedCaseAreAnsweredWithoutALeaderToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hasLeader := true
+		source := func(_ context.Context, req *api.ListEndpointsRequest) (*api.ListEndpointsResponse, error) {
+			hosts := map[string]int{"leaf": 6, "search.leaf": 2}[req.Service]
+			if !hasLeader {
+				return nil, errors.New("no leader")
+			} else if hosts == 0 {
+				return nil, connect.NewError(connect.CodeNotFound, errors.New("no such service"))
+			}
+			list := leaves(hosts)
+			list.Endpoints[0].Labels["zone"] = "eu.1"
+			return list, nil
+		}
+		s := &Server{lists: &lists{source: source, log: quiet, byService: map[string]list{}}}
+		for _, hasLeader = range []bool{true, false} {
+			for name, want := range map[string]int{
+				"leaf": 6, "LeAf": 6, "search.leaf": 2, "0.shard.sEarch.leaf": 2, "eu.1.zone.leaf": 1, "1.zone.leaf": 0, "h5.name.leaf": 1,
+				"h5.name.0.shard.leaf": 0, "1.SHARD.leaf": 3, "shard.leaf": 0, "1.shrad.leaf": 0,
+			} {
+				time.Sleep(fleet.ListingFreshFor)
+				if reply := s.answer(t.Context(), new(dns.Msg).SetQuestion(name+".fleetwave.", dns.TypeA)); reply.Rcode != 0 || len(reply.Answer) != want {
+					t.Errorf("with a leader: %v, %s gives %s and %d hosts", hasLeader, name, dns.RcodeToString[reply.Rcode], len(reply.Answer))
+				}
+			}
+		}
+	})
+}
