@@ -111,7 +111,7 @@ def end_every_order(f: Stack) -> None:
     """A restore may have lost the orders that ended them."""
     f.order("thaw", "--fleet", "--all")
     for host in HOSTS:
-        f.order("hosts", "undrain", host)
+        f.order("hosts", "undrain", host, "--all")
     for service in [*PORTS, "model"]:
         f.order("unpin", service, "--all")
     f.order("try", "api", "--end")
