@@ -94,7 +94,8 @@ const (
 	Fact_KIND_HELD_UP_BY Fact_Kind = 9300
 	// There is no subject. The program is about to be stopped, so that run.advertise fails, or the host is drained and it has yet to exit.
 	Fact_KIND_STOPPING Fact_Kind = 10500
-	// There is no subject. The host has a reason of its own to stop a healthy program, and does so only once the goal's asked_turns has it.
+	// The host has a reason of its own to stop a healthy program, and does so only once the goal's asked_turns has it. The subject is "any"
+	// if that holds whichever release it is assigned, and otherwise there is none.
 	Fact_KIND_ASKS_FOR_TURN Fact_Kind = 10501
 	// There is no subject. This data service's candidate stands aside, and restarts no program until the host has asked for a turn.
 	Fact_KIND_STANDS_ASIDE Fact_Kind = 10502

@@ -14,6 +14,9 @@ const maxBoundedLabels = 8
 // DrainedGroup is the group of the hosts that have had their turn to drain. Its one permit names no release, and lets a host stop its program.
 const DrainedGroup = "drained"
 
+// ForAnyRelease is the subject of a request for a turn from a host that waits for the grant even if a wave gives it a turn meanwhile.
+const ForAnyRelease = "any"
+
 // WholeService is the label under which all of a service's hosts form one shard.
 const WholeService = ""
 

@@ -171,7 +171,7 @@ func (t *Term) promisedToOthers(program, svc *state.Service) *roaring.Bitmap {
 			continue
 		}
 		// A host that is deferred, or asks for a turn, may have been admitted for an earlier one.
-		awaitsAnother := roaring.Or(other.Deferred(), t.Reports.Hosts(name.service, api.Fact_KIND_ASKS_FOR_TURN, ""))
+		awaitsAnother := roaring.Or(other.Deferred(), t.Reports.HostsWithAny(name.service, api.Fact_KIND_ASKS_FOR_TURN))
 		turns.hosts.AndNot(roaring.AndNot(fleet.Hosts(other.Owner(name.tryout).Turns.GetAdmitted()), awaitsAnother))
 		if name != nameOfTrack(svc) {
 			hosts.Or(turns.hosts)

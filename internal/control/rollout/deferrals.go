@@ -115,8 +115,16 @@ func (d *deferrals) takeBack(svc *state.Service) turnChanges {
 	drained := fleet.Hosts(svc.DrainedHosts)
 	drained.AndNot(d.State.OffRecord(drained)) // A host that a restore has forgotten gets its order back with its record.
 	c := turnChanges{deferred: roaring.New(), undrained: roaring.AndNot(drained, d.State.OrderedToDrain())}
-	if fleet.IsDataService(svc.Spec.Run) && !drained.IsEmpty() {
+	switch {
+	case drained.IsEmpty():
+	case fleet.IsDataService(svc.Spec.Run):
 		c.undrained.Or(roaring.And(drained, d.withUndrainedReader(svc)))
+	case fleet.BoundsSwitching(svc.TurnPolicy()): // A host that seemed to be down has taken no place. If it serves after all, it needs one.
+		servesAfterAll := roaring.AndNot(roaring.FastAnd(drained, d.members, d.healthy), d.switching.hosts)
+		c.undrained.Or(servesAfterAll)
+		if c.atRisk = !servesAfterAll.IsEmpty(); c.atRisk {
+			d.quietUntil = d.Now() + fleet.PermitDrain + fleet.ReportEvery
+		}
 	}
 	if !fleet.KeepsReplicas(svc.TurnPolicy()) {
 		return c
@@ -137,7 +145,7 @@ func (d *deferrals) takeBack(svc *state.Service) turnChanges {
 	floors := d.floors(bounds)
 	last := filter(mayWait, func(host uint32) bool { return !floors.canSpare(host) })
 	last.Or(d.neededByReaders(svc, mayWait))
-	if c.atRisk = !last.IsEmpty(); c.atRisk || !toHold.IsEmpty() {
+	if c.atRisk = c.atRisk || !last.IsEmpty(); c.atRisk || !toHold.IsEmpty() {
 		d.quietUntil = d.Now() + fleet.PermitDrain + fleet.ReportEvery
 	}
 	c.undrained.Or(roaring.And(last, drained))

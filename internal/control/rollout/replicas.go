@@ -110,6 +110,7 @@ func (r *replicas) look(svc *state.Service) {
 	case r.goal != svc.Goal:
 		switching = roaring.Or(r.switching.hosts, r.standingUnder(svc, r.goal).steady)
 		switching.Or(roaring.AndNot(svc.Granted(), fleet.Hosts(r.goal.GetAskedTurns().GetGranted())))
+		switching.Or(roaring.And(roaring.AndNot(svc.Drained(), r.drained), r.healthy))
 		r.unconfirmed.Or(roaring.Or(r.steady, switching))
 		r.resumed.Or(fleet.Hosts(r.goal.GetDeferral().GetHosts()))
 		r.resumed.AndNot(roaring.FastOr(svc.Deferred(), fleet.Hosts(svc.Turns.GetAdmitted()), fleet.Hosts(svc.Turns.GetWaiting())))

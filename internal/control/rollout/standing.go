@@ -41,7 +41,7 @@ func (r *replicas) standingUnder(svc *state.Service, goal *api.Goal) standing {
 		steady: roaring.New(), onGood: roaring.New(), failing: roaring.New(),
 	}
 	granted := fleet.Hosts(goal.GetAskedTurns().GetGranted())
-	s.asking = roaring.AndNot(r.Reports.Hosts(svc.Name(), api.Fact_KIND_ASKS_FOR_TURN, ""), granted)
+	s.asking = roaring.AndNot(r.Reports.HostsWithAny(svc.Name(), api.Fact_KIND_ASKS_FOR_TURN), granted)
 	for _, share := range fleet.Partition(goal) {
 		followers := share.Followers(s.members)
 		saying := func(kind api.Fact_Kind, subject string) *roaring.Bitmap {
@@ -63,6 +63,7 @@ func (r *replicas) standingUnder(svc *state.Service, goal *api.Goal) standing {
 		s.onGoal.Or(saying(api.Fact_KIND_HEALTHY, share.Release.Id))
 		s.holding.Or(saying(api.Fact_KIND_HOLDS, share.Release.Build))
 		s.steady.Or(roaring.And(followers, r.healthyOn(svc, share.Leaving...)))
+		s.steady.Or(roaring.And(saying(api.Fact_KIND_ASKS_FOR_TURN, fleet.ForAnyRelease), s.healthy))
 		rollout := share.Release.Rollout
 		if gaveUp := saying(api.Fact_KIND_GAVE_UP, rollout); fleet.HasCandidate(goal, share.Assignment) {
 			s.steady.Or(roaring.And(gaveUp, r.healthyOn(svc, share.Fallback.GetId())))

@@ -22,7 +22,7 @@ type dataRecall struct {
 
 // answerRequests returns the grants to give or to end. It has no other changes.
 func (d *deferrals) answerRequests(svc *state.Service) turnChanges {
-	requests := d.Reports.Hosts(svc.Name(), api.Fact_KIND_ASKS_FOR_TURN, "")
+	requests := d.Reports.HostsWithAny(svc.Name(), api.Fact_KIND_ASKS_FOR_TURN)
 	if requests.IsEmpty() && svc.GrantedHosts == nil {
 		return turnChanges{}
 	}

@@ -94,3 +94,20 @@ func TestHostsThatAFileMovesToAnotherStageTakeTurns(t *testing.T) {
 		t.Errorf("up to %d hosts switched at once, want 2", total)
 	}
 }
+
+func TestAHostThatWasDrainedWhileSilentWaitsForAPlaceIfItServesAfterAll(t *testing.T) {
+	r := newShardRig(t, 2, &api.Policy{WavesPercent: []float64{100}})
+	silent := r.hosts[0]
+	silent.dead = true
+	r.runFor(time.Minute)
+	r.about("h1", api.ChangeNodeRequest_ACTION_DRAIN)
+	r.runUntil("its turn", func() bool { return r.Svc().Drained().Contains(1) })
+	r.switchTakes = time.Minute
+	r.ship("next")
+	r.runUntil("another replica's switch", func() bool { return len(up(r.hosts[:3])) == 1 })
+	silent.dead = false
+	if r.runFor(20 * time.Second); silent.serving == nil {
+		t.Error("it has stopped beside that replica")
+	}
+	r.runUntil("its stop", func() bool { return silent.serving == nil })
+}

@@ -2,7 +2,6 @@ package reconcile
 
 import (
 	"slices"
-	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -23,27 +22,6 @@ func (m *Machine) isDeferred(p *api.Program) bool {
 // it, and to replace it would be an outage.
 func (m *Machine) mustKeepItsShardUp(p *api.Program) bool {
 	return fleet.KeepsReplicas(m.goal.GetRunningPolicy()) && m.exclusive(p.Release, m.want)
-}
-
-// An unpermitted is a program that was started in place of the goal's, while the host was cut off or lacked that build. Other replicas may
-// have done the same, and no turn has been given for going back.
-type unpermitted struct {
-	program uint64
-	// firstPermit is when the host could first have replaced it.
-	firstPermit time.Duration
-}
-
-// awaitsLeadersLook reports whether such a program stays for now, so that even a new leader has time to see it and defer the host. With
-// permitted, the host is about to stop it.
-func (m *Machine) awaitsLeadersLook(p *api.Program, permitted bool) bool {
-	u := &m.unpermitted
-	if !p.GetHealthy() || p.Id != u.program || !fleet.KeepsReplicas(m.goal.GetRunningPolicy()) || slices.Contains(m.goal.Withdrawn, p.Release.Build) {
-		return false
-	}
-	if permitted && u.firstPermit == 0 {
-		u.firstPermit = m.now
-	}
-	return u.firstPermit != 0 && !m.reached(u.firstPermit+fleet.ReportLife+2*fleet.ReportEvery)
 }
 
 // mayDrain reports whether a host that is to run nothing may stop its program. A turn to drain can be taken back, so it takes a permit.

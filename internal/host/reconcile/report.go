@@ -3,6 +3,7 @@ package reconcile
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -53,9 +54,8 @@ func (m *Machine) Report() *api.ServiceReport {
 	addFact(m.keepsHomeUnasked(), api.Fact_KIND_KEEPS_HOME, "")
 	addFact(m.isStopping(), api.Fact_KIND_STOPPING, "")
 	addFact(m.blocked(), api.Fact_KIND_BLOCKED, "")
-	addFact(m.request.isOpen && m.serving().GetId() == m.request.program, api.Fact_KIND_ASKS_FOR_TURN, "")
 	addFact(m.offering.standsAside && m.hasCandidate(), api.Fact_KIND_STANDS_ASIDE, "")
-	report.Facts = append(report.Facts, m.labelFacts()...)
+	report.Facts = slices.Concat(report.Facts, m.turnFacts(), m.labelFacts())
 	report.Facts = append(report.Facts, m.oldProgramFacts()...)
 	// A relay hangs up on a host that has too many facts. The least urgent builds are the ones to leave out.
 	for _, s := range m.Wants() {

@@ -29,7 +29,7 @@ func (m *Machine) makeWay(old *api.Program, next *api.Release, permitEnds time.D
 	if m.uncounted(old) {
 		return // the supervisor forgets a program that it has stopped, and its failure with it
 	}
-	if m.awaitsLeadersLook(old, true) || !m.hasLeftBalancers(old) {
+	if !m.hasLeftBalancers(old) {
 		return
 	}
 	if !m.exclusive(old.Release, next) {

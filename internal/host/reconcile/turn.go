@@ -49,10 +49,26 @@ func (m *Machine) needsOwnTurn(p *api.Program) bool {
 	switch {
 	case runs(p, m.want) || m.isHeldBack(p):
 		return m.isOutdated(p) && !m.hasTurnForData(p)
-	case m.want == m.assigned.Release && !m.hasCandidate():
-		return m.gaveUp(m.want) && includes(m.good(), p.Release) // It leaves its fallback, to try the stable release again.
+	case m.leavesStandIn(p):
+		return true
 	}
-	return false
+	triesStableAgain := m.want == m.assigned.Release && !m.hasCandidate() && m.gaveUp(m.want)
+	return triesStableAgain && includes(m.good(), p.Release)
+}
+
+func (m *Machine) leavesStandIn(p *api.Program) bool {
+	return p.Id == m.standInProgram && !runs(p, m.want) && includes(m.good(), p.Release)
+}
+
+// turnFacts has api.Fact_KIND_ASKS_FOR_TURN while a request is open.
+func (m *Machine) turnFacts() []*api.Fact {
+	switch p := m.serving(); {
+	case !m.request.isOpen || p.GetId() != m.request.program:
+		return nil
+	case m.leavesStandIn(p):
+		return []*api.Fact{{Kind: api.Fact_KIND_ASKS_FOR_TURN, Subject: fleet.ForAnyRelease}}
+	}
+	return []*api.Fact{{Kind: api.Fact_KIND_ASKS_FOR_TURN}}
 }
 
 // hasTurnForData reports whether some data for which a program is outdated has been given a turn that still stands.

@@ -30,11 +30,9 @@ type dataChecks struct {
 	ended      map[string]bool          // by rollout
 	succeeded  map[string]bool          // by build
 	// usedAt is when each host last had a healthy program serving on each build, and offAt when it last had no barred one.
-	usedAt map[[2]string]time.Duration
-	offAt  map[string]time.Duration
-	// troubleAt is when a program last failed, or a rollout was last rolled back.
-	troubleAt time.Duration
-	recalls   map[string]dataRecall // by build
+	usedAt  map[[2]string]time.Duration
+	offAt   map[string]time.Duration
+	recalls map[string]dataRecall // by build
 }
 
 func newDataChecks() dataChecks {
@@ -62,9 +60,7 @@ func (w *dataRun) Committed(cmd *api.Command, result state.Result) {
 		w.followLabels()
 		return
 	}
-	if w.note("commit %T of %s; error %v", cmd.Kind, cmd.Service, result.Err); cmd.GetRollback() != nil {
-		w.troubleAt = w.now()
-	}
+	w.note("commit %T of %s; error %v", cmd.Kind, cmd.Service, result.Err)
 	w.followDataTurns(svc, cmd)
 	w.checkDataTryouts(svc)
 	for _, r := range svc.Rollouts {
@@ -101,7 +97,6 @@ func (w *dataRun) checkEnding(svc *state.Service, r *api.Rollout) {
 		}
 		return
 	}
-	w.troubleAt = w.now()
 	losses := slices.DeleteFunc(slices.Clone(w.lossAt), func(at time.Duration) bool { return at < w.acceptedAt[r.Id] })
 	switch byOrder := cause == api.Cause_CAUSE_OPERATOR || cause == api.Cause_CAUSE_OVERTAKEN; {
 	case byOrder:
@@ -126,10 +121,7 @@ func (w *dataRun) ProgramChanging(e world.ProgramEvent) {
 	h := w.dataHosts[e.Host.Number-1]
 	w.note("%s: program %d of build %s %v", h.Name, e.Program.Pid, fleet.Short(e.Program.Release.Build), e.Change)
 	w.noteUse()
-	if e.Fails() {
-		w.troubleAt = w.now()
-	}
-	if w.has[Shards] && e.Service == leafService {
+	if e.Service == leafService && fleet.BoundsSwitching(w.truth(leafService).Spec.Policy) {
 		w.checkDataReplica(h, e)
 	}
 	switch e.Change {
@@ -147,10 +139,6 @@ func (w *dataRun) ProgramChanging(e world.ProgramEvent) {
 	case world.IsGivenData:
 		w.counts[DataReloads]++
 		w.checkGiven(h, e.Program.Program, e.Order.GetChangeData().To)
-	case world.IsStopped:
-		if e.Order.MakeWay != nil && !w.has[Shards] {
-			w.checkTurn(h)
-		}
 	}
 }
 
@@ -166,27 +154,6 @@ func (w *dataRun) checkGiven(h *dataHost, p *api.Program, v *api.DataVersion) {
 		w.violate("P2", "%s gave a program build %s of %s, which is not on its disk", h.Name, fleet.Short(build), v.Service)
 	case !w.succeeded[build] && assigned.Release.GetBuild() != build:
 		w.violate("P5", "%s gave a program build %s of %s, which the goal does not assign to it", h.Name, fleet.Short(build), v.Service)
-	}
-}
-
-// checkTurn holds a planned stop against the program's own bound, whatever the stop is for. Failures and rollbacks may exceed that.
-func (w *dataRun) checkTurn(stopping *dataHost) {
-	leaf := w.truth(leafService).Spec
-	if !fleet.BoundsSwitching(leaf.Policy) || w.counts[Faults] > 0 || w.troubleAt != 0 && w.now()-w.troubleAt < 30*time.Second {
-		return
-	}
-	down, replicasLeft := 0, uint32(0)
-	for _, h := range w.dataHosts {
-		if h == stopping || !h.Serving(leafService).GetHealthy() {
-			down++
-		} else if h.Node.Labels["shard"] == stopping.Node.Labels["shard"] {
-			replicasLeft++
-		}
-	}
-	if w.counts[TurnsGiven]++; leaf.Policy.MaxUnavailable != nil && down > int(leaf.Policy.MaxUnavailable.Hosts) {
-		w.violate("P3", "%s stopped its program, and so %d hosts are down at once", stopping.Name, down)
-	} else if replicasLeft < leaf.Policy.MinHealthy["shard"] {
-		w.violate("P3", "%s stopped its program, and so its shard has %d healthy replicas", stopping.Name, replicasLeft)
 	}
 }
 

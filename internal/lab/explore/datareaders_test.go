@@ -181,3 +181,33 @@ func TestReplicasLeaveTheirFallbackInTurn(t *testing.T) {
 		w.demand(w.patience, "every host back on the stable build", w.everyHost(servesWith(stable)))
 	})
 }
+
+func TestReplicasThatStartedAnOlderBuildWhileCutOffLeaveItInTurn(t *testing.T) {
+	playWithTwoReaders(t, "flags", func(w *dataRun) {
+		w.changeFile(leafService, func(s *api.Service) { s.Policy.WavesPercent, s.Policy.BakeMs = []float64{100}, 120_000 })
+		old, code := w.truth(leafService).Stable().Build, w.shipTo(leafService, false)
+		w.demand(w.patience, "the new code on every host", w.everyHost(servesWith(code)))
+		cutOff := []*dataHost{w.dataHosts[0], w.dataHosts[2]}
+		for _, h := range cutOff {
+			h.Mute, h.Deaf = true, true
+			h.CrashServing(leafService)
+		}
+		w.demand(time.Minute, "the older build", func() bool { return servesWith(old)(cutOff[0]) && servesWith(old)(cutOff[1]) })
+		for _, h := range cutOff {
+			h.Mute, h.Deaf = false, false
+		}
+		w.demand(time.Minute, "the new code again", w.everyHost(servesWith(code)))
+	})
+}
+
+func TestADrainDuringARollbackLeavesASwitchingReaderItsData(t *testing.T) {
+	playWithTwoReaders(t, "flags", func(w *dataRun) {
+		w.changeFile(leafService, func(s *api.Service) { s.Policy.MinHealthy = map[string]uint32{shardLabel: 0} })
+		w.convergeOnNewBuilds()
+		w.rollBack(leafService)
+		w.drainShard("0")
+		w.demand(w.patience, "the end of both", func() bool {
+			return w.truth(leafService).Turns == nil && fleet.Count(w.truth(leafService).Drained()) == 4 && fleet.Count(w.truth("flags").Drained()) == 4
+		})
+	})
+}

@@ -10,8 +10,8 @@ import (
 	"github.com/fleetwave/fleetwave/internal/lab/world"
 )
 
-// With Shards, a run with data has a stop-first program whose shards keep replicas, and rollbacks that are often short of time. Every stop
-// of a healthy program is then held against those shards, whatever it is for.
+// With Shards, a run with data has a stop-first program whose shards keep replicas, and rollbacks that are often short of time. In any
+// run with data, every stop of a healthy program is held against that program's bounds, whatever it is for and whichever faults there are.
 
 // A dataReplica is what the checks know about one host's program.
 type dataReplica struct {
@@ -48,9 +48,7 @@ func (w *dataRun) prepareDataShards(leaf *api.Service) (spare []*api.Node) {
 
 // followDataTurns follows each command.
 func (w *dataRun) followDataTurns(svc *state.Service, cmd *api.Command) {
-	if !w.has[Shards] {
-		return
-	} else if cmd.GetChangeTurns() != nil || cmd.GetLetSwitch() != nil {
+	if cmd.GetChangeTurns() != nil || cmd.GetLetSwitch() != nil {
 		w.note("turns of %s %s: let %v switch; %v are deferred, and %v granted", svc.Name(), cmd.Tryout, fleet.Hosts(cmd.GetLetSwitch()), svc.Deferred(), svc.Granted())
 		w.counts[TurnsGranted] += fleet.Count(fleet.Hosts(cmd.GetChangeTurns().GetGrant()))
 	}
@@ -77,21 +75,30 @@ func (w *dataRun) checkDataReplica(h *dataHost, e world.ProgramEvent) {
 	if p.FaultNs != 0 { // A host needs no turn to give up on a program that has failed.
 		return
 	}
-	kept := max(1, int(w.truth(leafService).Spec.Policy.MinHealthy[shardLabel]))
+	policy := w.truth(leafService).Spec.Policy
+	kept, isStated := policy.MinHealthy[shardLabel]
+	if !isStated && policy.MaxUnavailablePer != nil {
+		kept = 1
+	}
 	for _, build := range append(fleet.DataBuilds(p.Program), p.Release.Build) {
 		if recall, recalled := w.recalls[build]; recalled && w.now() >= recall.lastCall {
 			return
 		} else if recalled && w.now() >= recall.hurriesAt {
-			kept, h.hurriedAt = 1, w.now()
+			h.hurriedAt = w.now()
 		}
 	}
 	w.counts[ReplicasStopped]++
+	w.counts[TurnsGiven]++
 	h.tookTurn, h.stoppedAt = true, w.now()
 	var up []string
-	switching, isHurried := []string{h.Name}, h.hurriedAt == w.now()
+	switching, inAll, isHurried := []string{h.Name}, []string{h.Name}, h.hurriedAt == w.now()
 	for _, other := range w.dataHosts {
 		// Which of two stops came first says nothing about which of them was hurried.
 		isHurried = isHurried || other != h && other.tookTurn && other.hurriedAt >= other.upAt
+		isInTurn := other != h && other.tookTurn && max(other.troubledAt, other.movedAt) < other.stoppedAt && w.now() < other.stoppedAt+servingWithin
+		if isInTurn {
+			inAll = append(inAll, other.Name)
+		}
 		if other == h || other.Labels[shardLabel] != h.Labels[shardLabel] {
 			continue
 		}
@@ -99,22 +106,24 @@ func (w *dataRun) checkDataReplica(h *dataHost, e world.ProgramEvent) {
 		if serving.GetHealthy() && other.servesItsShard(serving) || !serving.GetHealthy() && !other.tookTurn && w.now() < other.upAt+unseenLoss {
 			up = append(up, other.Name)
 		}
-		if other.tookTurn && max(other.troubledAt, other.movedAt) < other.stoppedAt && w.now() < other.stoppedAt+servingWithin {
+		if isInTurn {
 			switching = append(switching, other.Name)
 		}
 	}
-	most := int(w.truth(leafService).Spec.Policy.MaxUnavailablePer[shardLabel].GetHosts())
+	most, mostInAll := int(policy.MaxUnavailablePer[shardLabel].GetHosts()), int(policy.MaxUnavailable.GetHosts())
 	if isHurried {
-		kept, most = 1, 0
+		kept, most, mostInAll = min(kept, 1), 0, 0
 	}
 	// An operator who moves a host takes no turn for that. The shard may lose it while another replica is about to stop.
 	justMoved := slices.ContainsFunc(w.dataHosts, func(other *dataHost) bool {
 		return other.movedAt != 0 && w.now() < other.movedAt+fleet.ExtendedPermitDrain
 	})
 	switch shard := fleet.ShardOf(h.Node, shardLabel); {
-	case len(up) < kept && h.servesItsShard(p.Program) && !justMoved:
+	case len(up) < int(kept) && h.servesItsShard(p.Program) && !justMoved:
 		w.violate("P3", "%s stopped its program, and left %s with %v, and not the %d replicas that it must keep", h.Name, shard, up, kept)
 	case most > 0 && len(switching) > most && !justMoved:
 		w.violate("P3", "%s stopped its program, so that %v of %s were switching, and only %d may", h.Name, switching, shard, most)
+	case mostInAll > 0 && len(inAll) > mostInAll:
+		w.violate("P3", "%s stopped its program, so that %v were switching, and only %d may", h.Name, inAll, mostInAll)
 	}
 }

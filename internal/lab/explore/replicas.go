@@ -86,10 +86,10 @@ func (c *checker) checkReplica(h *host, e world.ProgramEvent, known *api.Goal) {
 		return
 	}
 	w.counts[ReplicasStopped]++
-	c.replicas.stoppedAt[h], c.replicas.switching[h] = w.now(), e.Order.MakeWay != nil && !c.isOutsideMaxUnavailable(h, p, known)
+	c.replicas.stoppedAt[h], c.replicas.switching[h] = w.now(), e.Order.MakeWay != nil && !standsInForCanaries(h, known)
 	_, c.replicas.goesBack[h] = c.replicas.lastCalls[idOf(p.Release)]
 	if !c.mayIgnoreBounds(h, known) {
-		c.checkBounds(h, p.Release, c.isOutsideMaxUnavailable(h, p, known))
+		c.checkBounds(h, p.Release, standsInForCanaries(h, known))
 	}
 }
 
@@ -98,11 +98,9 @@ func (c *checker) hasJustRecovered(h *host, p *world.Program) bool {
 	return p.FaultNs != 0 && len(periods) > 0 && c.w.now() < periods[len(periods)-1].from+fleet.ExtendedPermitDrain
 }
 
-// isOutsideMaxUnavailable reports whether only min_healthy bounds a stop. That is so for a host that stands in for canaries, and for one
-// that has started an older release while it was cut off, and now leaves it.
-func (c *checker) isOutsideMaxUnavailable(h *host, p *world.Program, known *api.Goal) bool {
-	ledToIt := func(at time.Duration) bool { return at <= p.StartedAt && p.StartedAt < at+servingWithin }
-	return slices.ContainsFunc(c.cutAt[h.Name], ledToIt) || fleet.IsCanaryGroup(fleet.Assign(known, h.Node).Group)
+// standsInForCanaries reports whether only min_healthy bounds a host's stops.
+func standsInForCanaries(h *host, known *api.Goal) bool {
+	return fleet.IsCanaryGroup(fleet.Assign(known, h.Node).Group)
 }
 
 // mayIgnoreBounds reports whether the shard has yet to come up, or a thief may have lied about it. A relay's key is enough to defeat the bounds.
