@@ -13,7 +13,7 @@ def scenario():
     out = [] if CONTROL else ['eu-west-1', 'ap-south-1']
     for name in out:
         Node(name).stop()
-        must_fw('hosts', 'exclude', name, '--reason', 'being repaired')
+        must_fw('hosts', 'exclude', name, '--reason', 'being repaired', '--yes')
     print(ship('2'))
     rollout = status()['rollout']['id']
     record = show('show', rollout, lines=30)[1] + json.dumps(ask('show', rollout))

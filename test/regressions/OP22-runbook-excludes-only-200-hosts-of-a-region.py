@@ -17,7 +17,7 @@ def scenario():
     names = [h['node']['name'] for h in json.loads(listed.stdout)['hosts']]
     print(f'{len(names)} of {count} are listed, with exit {listed.returncode} and the warning {listed.stderr!r}')
     for name in names:
-        must_fw('hosts', 'exclude', '--reason', 'far is down', name)
+        must_fw('hosts', 'exclude', '--yes', '--reason', 'far is down', name)
     build('b2')
     with contextlib.suppress(subprocess.TimeoutExpired):
         print(fw('ship', 'b2', '-s', 'web', timeout=20))

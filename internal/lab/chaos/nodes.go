@@ -118,7 +118,11 @@ func (c *maintainer) revokeOperator(ctx context.Context) error {
 
 func (c *maintainer) changeNode(ctx context.Context, what, name string) error {
 	reason := c.name("maintenance-")
-	if err := c.order(ctx, what, []string{name}, "hosts", what, name, "--reason", reason); err != nil {
+	args := []string{"hosts", what, name, "--reason", reason}
+	if what == history.Exclude { // The host may be most of its stage.
+		args = append(args, "--yes")
+	}
+	if err := c.order(ctx, what, []string{name}, args...); err != nil {
 		return err
 	}
 	return c.awaitAudit(ctx, reason)
