@@ -7923,8 +7923,11 @@ type ServiceHealth struct {
 	Returning *SomeHosts `protobuf:"bytes,6100,opt,name=returning,proto3" json:"returning,omitempty"`
 	// The service's home is data, although its file does not say so.
 	HomeIsDataUnstated bool `protobuf:"varint,8100,opt,name=home_is_data_unstated,json=homeIsDataUnstated,proto3" json:"home_is_data_unstated,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// How many hosts are not among `hosts` because of the rule ignore_silent, and because of a pin or a tryout.
+	Ignored       uint32 `protobuf:"varint,11400,opt,name=ignored,proto3" json:"ignored,omitempty"`
+	Pinned        uint32 `protobuf:"varint,11401,opt,name=pinned,proto3" json:"pinned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceHealth) Reset() {
@@ -8025,6 +8028,20 @@ func (x *ServiceHealth) GetHomeIsDataUnstated() bool {
 		return x.HomeIsDataUnstated
 	}
 	return false
+}
+
+func (x *ServiceHealth) GetIgnored() uint32 {
+	if x != nil {
+		return x.Ignored
+	}
+	return 0
+}
+
+func (x *ServiceHealth) GetPinned() uint32 {
+	if x != nil {
+		return x.Pinned
+	}
+	return 0
 }
 
 // The hosts that keep a healthy program which was rolled back, because the stable release does not start beside it.
@@ -11418,7 +11435,7 @@ const file_control_proto_rawDesc = "" +
 	"\bhotfixes\x18\xa0Q \x03(\v2\x1a.fleetwave.v1.HotfixStatusR\bhotfixes\x12/\n" +
 	"\atryouts\x18\xbcP \x03(\v2\x14.fleetwave.v1.TryoutR\atryouts\x12?\n" +
 	"\rfleet_freezes\x18\xa1Q \x03(\v2\x19.fleetwave.v1.FleetFreezeR\ffleetFreezes\x121\n" +
-	"\x14stable_hotfix_commit\x18\xa2Q \x01(\tR\x12stableHotfixCommit\"\xc9\x03\n" +
+	"\x14stable_hotfix_commit\x18\xa2Q \x01(\tR\x12stableHotfixCommit\"\xfd\x03\n" +
 	"\rServiceHealth\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\rR\ahealthy\x12+\n" +
@@ -11430,7 +11447,9 @@ const file_control_proto_rawDesc = "" +
 	"\fold_programs\x18\xec\x04 \x01(\v2\x19.fleetwave.v1.OldProgramsR\voldPrograms\x12/\n" +
 	"\x04kept\x18\x80\x05 \x01(\v2\x1a.fleetwave.v1.KeptProgramsR\x04kept\x126\n" +
 	"\treturning\x18\xd4/ \x01(\v2\x17.fleetwave.v1.SomeHostsR\treturning\x122\n" +
-	"\x15home_is_data_unstated\x18\xa4? \x01(\bR\x12homeIsDataUnstated\"m\n" +
+	"\x15home_is_data_unstated\x18\xa4? \x01(\bR\x12homeIsDataUnstated\x12\x19\n" +
+	"\aignored\x18\x88Y \x01(\rR\aignored\x12\x17\n" +
+	"\x06pinned\x18\x89Y \x01(\rR\x06pinned\"m\n" +
 	"\fKeptPrograms\x12-\n" +
 	"\x05hosts\x18\x01 \x01(\v2\x17.fleetwave.v1.SomeHostsR\x05hosts\x12\x18\n" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x12\x14\n" +

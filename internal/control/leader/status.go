@@ -221,6 +221,7 @@ func (s statusReader) health(svc *state.Service) *api.ServiceHealth {
 		Hosts: uint32(fleet.Count(counted)), Healthy: uint32(fleet.Count(healthy)), Returning: s.SomeHosts(returning),
 		Down: some(down), FallenBack: some(fallenBack), Silent: some(roaring.AndNot(counted, s.Reports.Present())),
 	}
+	health.Ignored, health.Pinned = uint32(fleet.Count(roaring.AndNot(svc.Countable(), svc.Counted()))), uint32(fleet.Count(roaring.And(svc.Pinned(), svc.Members())))
 	health.HomeIsDataUnstated = svc.HomeIsData() && fleet.HomeOf(svc.Spec.Run) != api.Run_HOME_DATA
 	health.OldPrograms, health.Kept = s.oldPrograms(svc), s.keptPrograms(svc)
 	health.Error = cmp.Or(s.FirstError(svc.Name(), down), s.FirstError(svc.Name(), fallenBack))

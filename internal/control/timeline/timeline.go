@@ -183,7 +183,7 @@ func describeEnding(r *api.Rollout) string {
 	case r.TryoutOf != "":
 		return fmt.Sprintf("tryout %s of %s ended, and its hosts were sent back: %s", r.Id, r.TryoutOf, r.Ending.Reason)
 	case r.Ending.Outcome == api.Outcome_OUTCOME_SUCCEEDED:
-		return fmt.Sprintf("rollout %s succeeded on %d of %s", r.Id, r.Ending.HealthyCount, countHosts(int(r.HostCount)))
+		return fmt.Sprintf("rollout %s succeeded on %d of %s", r.Id, r.Ending.HealthyCount, countHosts(int(r.HostCount))+fleet.DescribeUncounted(r))
 	case fleet.IsRestart(r):
 		return fmt.Sprintf("rollout %s stopped restarting hosts: %s", r.Id, r.Ending.Reason)
 	}

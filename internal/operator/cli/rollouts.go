@@ -99,11 +99,11 @@ func outcome(r *api.Rollout) string {
 	case r.HostCount == 0: // It is known only from the hosts' goal.
 		return "succeeded" + inStage(r) + " before a restore"
 	case changesNothing(r):
-		return fmt.Sprintf("changed nothing; succeeded on %d/%d%s", r.Ending.HealthyCount, r.HostCount, inStage(r))
+		return fmt.Sprintf("changed nothing; succeeded on %d/%d%s", r.Ending.HealthyCount, r.HostCount, inStage(r)+fleet.DescribeUncounted(r))
 	case len(r.Ending.Excluded) > 0:
-		return fmt.Sprintf("succeeded on %d/%d%s, with others excluded or pinned", r.Ending.HealthyCount, r.HostCount, inStage(r))
+		return fmt.Sprintf("succeeded on %d/%d%s (some excluded or pinned)", r.Ending.HealthyCount, r.HostCount, inStage(r)+fleet.DescribeUncounted(r))
 	default:
-		return fmt.Sprintf("succeeded on %d/%d%s", r.Ending.HealthyCount, r.HostCount, inStage(r))
+		return fmt.Sprintf("succeeded on %d/%d%s", r.Ending.HealthyCount, r.HostCount, inStage(r)+fleet.DescribeUncounted(r))
 	}
 }
 

@@ -89,6 +89,12 @@ func serviceTable(services []*api.ServiceStatus, problems []diagnosis.Problem, n
 			if s.Drained != nil {
 				healthy += fmt.Sprintf(", %d drained", s.Drained.Count)
 			}
+			if n := s.Health.GetIgnored(); n > 0 {
+				healthy += fmt.Sprintf(", %d ignored", n)
+			}
+			if n := s.Health.GetPinned(); n > 0 {
+				healthy += fmt.Sprintf(", %d pinned", n)
+			}
 			t.add(s.Service, short(s.StableBuild), commitColumn(stableOf(s)), healthy, s.QueuedCommits, serviceState(s, problems, nowMs)+describeOldPrograms(s.Health.GetOldPrograms()))
 		}
 	}
