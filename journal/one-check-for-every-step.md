@@ -26,6 +26,15 @@ The search may therefore run such trees once the branch has the change.
 
 **Whose fault is a rollback about?** If the oldest release that it objects to is a hotfix, the hotfix ends. Otherwise it stays open, even after `rollback --to`, where the operator may have meant both. A needless wait is shown in `status` and ends with one command, and a lost fix is silent.
 
+## What the explorer shows
+
+It has three new properties, and each fails on the code from before: a canary run lacks an unmerged hotfix (1 of 72 seeds), a paused train ends and nothing is frozen (1 of 72), and a colleague's drain ends (3 of 3 days).
+
+It also found two mistakes in the first version of these rules:
+
+- Runs on canaries that lacked a hotfix were cancelled by whichever command came next. Most commands wait for no permits, so a host started a build that the goal no longer gave it. Only the start of a hotfix cancels them now.
+- The check for live commits stalled a service with `run.once` after a force push. What a run has done stays done, so such a service is exempt.
+
 ## What it costs
 
 A train's departure reads the commits once more, to find a live one that its release lacks. This was not measured.

@@ -84,6 +84,7 @@ const (
 	Unpin             Act = "fleetwave unpin"
 	Drain             Act = "fleetwave hosts drain"
 	Undrain           Act = "fleetwave hosts undrain"
+	EndNamedHotfix    Act = "fleetwave hotfix REF --end"
 	UndrainAll        Act = "fleetwave hosts undrain --all"
 	UnpinAll          Act = "fleetwave unpin --all"
 	Unbar             Act = "fleetwave unbar"

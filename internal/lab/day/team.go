@@ -239,6 +239,8 @@ func (t *Team) request(step Step, sight Sight) told.Request {
 		return thaw
 	case Hotfix:
 		return &api.HotfixRequest{Service: service, Ref: t.unique("fix"), ReplaceLive: step.Choice%2 == 1}
+	case EndNamedHotfix:
+		return &api.HotfixRequest{Service: service, End: true, Ref: Choose(sight.Service.GetHotfixes(), step.Choice).GetRef()}
 	case EndHotfix:
 		end := &api.HotfixRequest{Service: service, End: true}
 		if known := sight.Service.GetHotfixes(); len(known) > 0 && step.Choice == 1 {

@@ -291,6 +291,12 @@ func (d *dayRun) evening() {
 		d.play(day.Step{Act: day.ThawFleet})
 	}
 	if d.hotfixes != nil { // One may be pending, and another on the hosts.
+		for i, h := range slices.Clone(d.service().Hotfixes) {
+			if h.Displaced != "" { // Status says that hosts have lost it, and that commits wait for it.
+				d.play(day.Step{Act: day.EndNamedHotfix, Choice: len(d.service().Hotfixes) - 1 - i})
+				d.wait(5 * time.Second)
+			}
+		}
 		d.play(day.Step{Act: day.EndHotfix, Choice: 1}, day.Step{Pause: 5 * time.Second, Act: day.EndHotfix})
 	}
 	for _, id := range d.source.branch {
