@@ -17,3 +17,10 @@
 **Cost.** Bad data that meets only hosts with new code gets its verdict after that code's rollout. Those hosts serve the earlier data meanwhile.
 
 **Test.** `TestDataIsNotBarredForTheFaultOfCodeThatIsRolledBack` and `TestDataIsBarredOnceTheCodeOnWhichItFailsHasSucceeded` in internal/lab/explore.
+
+## Data that nobody has tried
+
+Data that ships before any program reads it succeeds untried, and the first build that read it was barred if it was bad. To refuse such shipments would stop every data service that follows a branch until its reader exists.
+So the stable release now counts as no control for a build that is the first to read some data, and its failure is undecided. `TestCodeIsNotBarredForDataThatNoProgramHasTried` shows that. A trial on canaries does not know this rule yet.
+
+Data that takes its hosts down is not barred either. That is now so [for any build](../undecided.md) without a control.

@@ -17,6 +17,9 @@ import (
 
 // verdictHasControl reports whether any of the proven grounds against the build stands beside a control.
 func (p *progress) verdictHasControl() bool {
+	if p.readsUntriedData() {
+		return false
+	}
 	bySilence := p.silenceHasTwoWitnesses() && p.silencedHosts() != ""
 	byTraffic := p.worseTrafficIsProven() && p.worseTraffic() != "" && p.traffic.watch.Controlled
 	if bySilence || byTraffic || p.Previous == nil {

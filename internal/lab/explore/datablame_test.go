@@ -58,3 +58,21 @@ func TestDataIsBarredOnceTheCodeOnWhichItFailsHasSucceeded(t *testing.T) {
 		})
 	})
 }
+
+func TestCodeIsNotBarredForDataThatNoProgramHasTried(t *testing.T) {
+	playWithTwoReaders(t, "flags", func(w *dataRun) {
+		extra := &api.Service{Name: "extra", Run: &api.Run{Readers: []string{leafService}}, Policy: &api.Policy{WavesPercent: []float64{100}}}
+		w.orderFor(extra.Name, &api.Command{Kind: &api.Command_ApplyService{ApplyService: extra}})
+		w.demand(time.Minute, "the new service", func() bool { return w.truth(extra.Name) != nil })
+		data := w.shipTo(extra.Name, false)
+		w.demand(w.patience, "its first version", func() bool { return w.truth(extra.Name).Stable() != nil })
+
+		w.behaviours[data], w.hasFaults = scenario.Behaviour{Kind: scenario.CrashOnStart}, true
+		w.changeFile(leafService, func(s *api.Service) { s.Run.Reads[extra.Name] = &api.Read{Service: extra.Name} })
+		code := w.shipTo(leafService, false)
+		w.demand(w.patience, "the end of the code's rollout", func() bool {
+			r := w.truth(leafService).Latest()
+			return r.Release.Build == code && r.Ending.GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK
+		})
+	})
+}
