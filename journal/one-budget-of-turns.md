@@ -62,7 +62,7 @@ Ten of the next 160 failed, and one of the first dozen with tryouts. One of thos
 Two of the next 200 failed. In 10223 two hosts had started an older build while they were cut off, and left it together. Such a host used to wait some seconds for the leader to notice it, and now asks for a turn.
 With that the last excuse about fallbacks went from the other world's checker. There seed 12101 of `shards,outages` had a host drained while it was silent, which came back serving and stopped beside another's turn. It now gets a new turn.
 
-Seed 10263 still fails. An operator moves a host in the middle of its turn into a shard where another has one, and both take their second look at a bad build. Each holds a turn, and `min_healthy` is kept.
+Seed 10263 has not been mended, although later changes have shifted its timing. An operator moves a host in the middle of its turn into a shard where another has one, and both take their second look at a bad build. Each holds a turn, and `min_healthy` is kept.
 
 The real script for SD11 found one more: a replica that had crashed twice was drained while it restarted, although it was its shard's last.
 
