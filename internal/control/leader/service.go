@@ -159,7 +159,7 @@ func (s *service) proposeNext(out *Effects, svc *state.Service) {
 		success := p.Command.GetSucceed() != nil
 		needsIntent := success && mayPropose && !s.intent.want(svc.Name())
 		if needsIntent && s.Now() >= expired {
-			s.waiting = rollout.Waitf("notice of the success to be copied to one more controller, or to a store")
+			s.waiting = rollout.Waitf("notice of the success to be copied to every controller, or to a store")
 		}
 		if s.Now() < expired || !mayPropose || needsIntent || s.slot.inFlight {
 			s.permits.keepSuspended(revoked)
@@ -240,7 +240,7 @@ func (s *service) chooseProposals(out *Effects, svc *state.Service, own *api.Com
 	}
 	mayPropose := s.durability.mayDecide() && settled
 	if own != nil && !mayPropose {
-		s.waiting = rollout.Waitf("the last decision to be copied to one more controller, or to a store")
+		s.waiting = rollout.Waitf("the last decision to be copied to every controller, or to a store")
 	}
 	if !s.durability.mayDecide() {
 		return nil, false
