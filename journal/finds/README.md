@@ -1,7 +1,7 @@
 # The testers' reports
 
 Each page is one tester's report, and the testers were models. A page's lines of code, its file names and [the ids of the promises](../promised-at-0.3.0.md) are those of the version that was tested.
-A bug was taken out of its page when it was fixed. Its script is in [test/regressions](../../test/regressions), under its id.
+Up to 0.5.0, a bug was taken out of its page when it was fixed. The later pages are whole. Its script is in [test/regressions](../../test/regressions), under its id.
 
 The loads that the pages cite are now in [test/regressions/loads](../../test/regressions/loads):
 
@@ -16,4 +16,5 @@ The loads that the pages cite are now in [test/regressions/loads](../../test/reg
 | core-4 | `fronts/load.py`, `lasting-faults.py` |
 | core-5 | `storms/load.py` |
 | core-6 | `storms/replacing-controllers.py` |
+| core-7 | `core/whole.py` |
 | gate-fixes | `gates.py` |

@@ -53,7 +53,8 @@ class Record:
         for e in self.of['exit']:
             exits.setdefault((e['host'], e['pid']), e['t'])
         for e in self.of['start']:
-            e['until'] = min([exits.get((e['host'], e['pid']), NEVER)] + [d['t'] for d in self.of['down'] if d['host'] == e['host'] and d['t'] > e['t'] - 0.3])
+            booted = max([o['t'] for o in self.of['off'] if e['host'] in o['hosts'] and o['t'] < e['t']], default=0)
+            e['until'] = min([exits.get((e['host'], e['pid']), NEVER)] + [d['t'] for d in self.of['down'] if d['host'] == e['host'] and d['t'] > max(booted, e['t'] - 0.3)])
             e['service'], e['code'] = e['v'].split('-')[0], (e['build'], e['password'])
 
     def at(self, stamp):
