@@ -4169,7 +4169,7 @@ type Comparison struct {
 	PassIfMissing bool `protobuf:"varint,9,opt,name=pass_if_missing,json=passIfMissing,proto3" json:"pass_if_missing,omitempty"`
 	// How long a build still shows in the result after it has left the hosts. Absent unless the file says.
 	LooksBackMs *int64 `protobuf:"varint,580,opt,name=looks_back_ms,json=looksBackMs,proto3,oneof" json:"looks_back_ms,omitempty"`
-	// Version 0.4.0 has stored it, in which looks_back_ms only paused rollouts after a bad build. That holds until its file is applied again.
+	// looks_back_ms only pauses rollouts after a bad build, as in version 0.4.0. The migration from that version sets this.
 	OnlyPauses bool `protobuf:"varint,581,opt,name=only_pauses,json=onlyPauses,proto3" json:"only_pauses,omitempty"`
 	// The name of the secret that is sent to Prometheus as a bearer token.
 	TokenSecret string `protobuf:"bytes,660,opt,name=token_secret,json=tokenSecret,proto3" json:"token_secret,omitempty"`

@@ -426,6 +426,8 @@ func comparisonFields(c *api.Comparison) fields {
 		// How far it sees into the past, besides `$window`. Each wave waits that out. Default: read from the query.
 		// A command must state it, and so must a query of a recording rule.
 		"looks_back": func(v value) { c.LooksBackMs = new(v.millis(0)) },
+		// With `true`, no wave waits for `looks_back`, which only pauses rollouts after a bad build. The upgrade from 0.4.0 sets it. Default: `false`.
+		"only_pauses": func(v value) { c.OnlyPauses = v.oneOf("true", "false") == "true" },
 	}
 }
 

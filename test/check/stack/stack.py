@@ -195,6 +195,9 @@ class Stack(Fleet):
             if code == 4 and (whole := re.search(rf"^  fleetwave ({args[0]} .*--key {key}.*)$", text, re.M)):  # It must name its target.
                 words = shlex.split(whole[1])
                 code, text = self.run(words, timeout)
+            elif code == 4 and (target := re.search(r"If that is the freeze to end, add (--freeze \S+)", text)):
+                words += target[1].split()
+                code, text = self.run(words, timeout)
             fate = "ok" if code in (0, 3) else "unknown" if code == 5 else fate
             if code != 5:
                 break
