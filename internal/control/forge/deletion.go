@@ -72,7 +72,7 @@ func (r *Reporter) recordWoundUp(ctx context.Context) {
 	if d == nil {
 		return
 	}
-	followed := len(r.proposals) == 0 && r.commits.allFinal()
+	followed := len(r.proposals) == 0 && r.commits.allFinal() && r.tryoutsAreSettled()
 	if told := len(d.untold) == 0 && (!d.hasLeft || followed); told || time.Since(d.since) > windUpFor {
 		_ = r.record(ctx, &api.ForgeReport{WoundUp: true})
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/control/forge/forgetest"
 )
 
@@ -81,5 +82,32 @@ func TestACommitThatHasSetOutIsFollowedToItsEndAfterTheSourceIsRemoved(t *testin
 			})
 		}
 		w.expect(waiting, "grey")
+	})
+}
+
+func TestATryoutsStatusEndsWithItsService(t *testing.T) {
+	onEachForge(t, func(t *testing.T, w *world) {
+		s, tried := w.newService("app"), "00000001tried"
+		s.Tryouts = []*api.TryoutRecord{{Tryout: &api.Tryout{Commit: tried, State: api.Tryout_STATE_RUNNING, Hosts: []string{"h1"}}}}
+		s.elect()
+		time.Sleep(time.Minute)
+		w.expect(tried, "yellow")
+		w.goDown()
+		s.change(func() {
+			s.Deleted, s.Tryouts[0].Tryout.State = true, api.Tryout_STATE_STOPPED
+		})
+		s.elect()
+		time.Sleep(time.Hour)
+		s.change(func() {
+			if s.woundUp {
+				t.Error("the token was given up before the forge had been told")
+			}
+		})
+		w.meddleBy(nil)
+		time.Sleep(time.Hour)
+		s.stop()
+		if w.expect(tried, "grey"); !s.woundUp {
+			t.Error("the deletion was never wound up")
+		}
 	})
 }

@@ -65,6 +65,16 @@ func statusOfTryout(service string, t *api.Tryout, dashboard string) status {
 	return s
 }
 
+// tryoutsAreSettled reports whether every tried commit shows for good how its tryout has ended.
+func (r *Reporter) tryoutsAreSettled() bool {
+	for _, c := range r.tried {
+		if !c.settled() {
+			return false
+		}
+	}
+	return true
+}
+
 func (r *Reporter) tryoutTasks() (tasks []task) {
 	for _, id := range slices.Sorted(maps.Keys(r.tried)) {
 		if c := r.tried[id]; c.behind() || c.want.state.final() && !c.settled() && !time.Now().Before(c.doubtUntil) {

@@ -116,8 +116,8 @@ func (s *State) leaveForgeWithSource(svc *Service) {
 	}
 }
 
-// leaveForge notes what the forge must be told of a service that is being deleted: that its commits are no longer on their way, and that
-// its reverts are no longer wanted. The token is kept until then.
+// leaveForge notes what the forge must be told of a service that is being deleted: that its commits are no longer on their way, how its
+// tryouts have ended, and that its reverts are no longer wanted. The token is kept until then.
 func (s *State) leaveForge(svc *Service) {
 	if svc.Forge == nil && svc.HasLeftForge() {
 		// It has lost its source, and the forge is still being told. Some of its commits may have arrived since.
@@ -146,7 +146,7 @@ func (s *State) leaveForge(svc *Service) {
 			left.Proposals = append(left.Proposals, p)
 		}
 	}
-	if svc.Forge = nil; len(left.Abandoned)+len(left.Proposals) > 0 {
+	if svc.Forge = nil; len(left.Abandoned)+len(left.Proposals)+len(svc.Tryouts) > 0 {
 		svc.ForgeLeft = left
 	}
 }

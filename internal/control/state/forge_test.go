@@ -227,3 +227,16 @@ func TestAForgeIsToldOfTheCommitsThatARemovedSourceDrops(t *testing.T) {
 		}
 	}
 }
+
+func TestAForgeIsToldOfTheTryoutsOfAServiceThatLeavesIt(t *testing.T) {
+	removeSource := func(l *Log) { applyChanged(l, func(spec *api.Service) { spec.Source = nil }) }
+	for _, leave := range []func(*Log){removeSource, func(l *Log) { orderDeletion(l) }} {
+		l := withStable(t, 4)
+		l.Must(setSecret("forge", "forge-1"))
+		applyChanged(l, forgeAt("https://forge.example", "forge"))
+		id, svc := tried(l), l.Svc()
+		if leave(l); svc.ForgeToTell() == nil || l.ForgeToken(svc.Spec) == nil || svc.Tryout(id) == nil {
+			t.Errorf("the forge's record is %v, and the tryout %v", svc.ForgeToTell(), svc.Tryout(id))
+		}
+	}
+}
