@@ -342,3 +342,27 @@ func TestAPauseOutlastsTheRollbackOfTheBuildBeneathIt(t *testing.T) {
 		t.Errorf("the service is frozen because %q", l.Svc().FrozenBecause)
 	}
 }
+
+func TestASecretThatTheFirstStageHasDroppedStillChangesForOtherHosts(t *testing.T) {
+	for _, pinned := range []bool{true, false} {
+		l := withPasswords(t)
+		if pinned {
+			l.Must(pinOrder("h3"))
+		} else {
+			inStages(l, 2)
+		}
+		applyRun(l, false, func(run *api.Run) { run.Secrets = nil })
+		shipped(l, "v2")
+		wantPassword := func(want string) {
+			t.Helper()
+			if tendPins(l); assignedTo(l, "h3").Run.Secrets["PASSWORD"].Id != want {
+				t.Fatalf("h3 is assigned %v, and not %s", assignedTo(l, "h3"), want)
+			}
+		}
+		l.Must(setSecret("main", "main-2"))
+		settled(l)
+		wantPassword("main-2")
+		l.Must(aimed(l, rollbackBy(&api.RollbackRequest{Secret: "main"})))
+		wantPassword("main-1")
+	}
+}

@@ -143,6 +143,10 @@ func (tr *Track) withStagesSecrets(pin *api.Pin) *api.Release {
 	stable := tr.stableFor(pin).GetRun()
 	return WithVersions(pin.Release, func(ref *api.SecretRef) *api.Secret {
 		now := VersionIn(stable, ref.Name)
+		if now == nil { // No rollout in its stage will bring a version.
+			newest := tr.versionToKeep(ref, nil)
+			now = &api.SecretRef{Version: newest.GetVersion(), Id: newest.GetId()}
+		}
 		if now.GetVersion() <= ref.Version || tr.changeOf(now.Id).GetHeld() || tr.shutsOut(pin.Release.Run, stable, ref.Name) {
 			return nil
 		}

@@ -240,11 +240,28 @@ func (tr *Track) versionBefore(version *api.SecretRef) *api.Secret {
 	return nil
 }
 
+// versionLastUsed returns the newest version of a secret before another that some good release has, or nil if that is not kept.
+func (tr *Track) versionLastUsed(version *api.SecretRef) (last *api.Secret) {
+	releases := slices.Clone(tr.Good())
+	for _, r := range tr.Rollouts {
+		releases = append(releases, r.Previous)
+	}
+	for _, r := range releases {
+		if used := VersionIn(r.GetRun(), version.Name); used != nil && used.Version < version.Version && used.Version > last.GetVersion() {
+			last = cmp.Or(tr.secret(used.Id), last)
+		}
+	}
+	return last
+}
+
 // versionsToSwap returns the newest version of a secret that hosts have, and the one that they had before.
 func (tr *Track) versionsToSwap(name string) (bad *api.SecretRef, previous *api.Secret, err error) {
 	bad = VersionIn(tr.Stable().GetRun(), name)
 	if r := tr.Running(); r != nil && r.StageIndex == 0 {
 		bad = cmp.Or(VersionIn(r.Release.Run, name), bad)
+	}
+	for _, r := range append(tr.StableReleases(), tr.PinnedReleases()...) { // The first stage may have dropped the secret.
+		bad = cmp.Or(bad, VersionIn(r.GetRun(), name))
 	}
 	if bad == nil || tr.Stable() == nil {
 		return nil, nil, rejection.NotFoundf("%s runs with no secret called %s: see `fleetwave secret list`", tr.Name(), name)
@@ -260,7 +277,10 @@ func (tr *Track) versionsToSwap(name string) (bad *api.SecretRef, previous *api.
 				tr.Name(), name, bad.Version, change.Secret.Version)
 		}
 	}
-	if previous = tr.versionBefore(bad); previous == nil {
+	if previous = tr.versionBefore(bad); previous == nil && VersionIn(tr.Stable().Run, name) == nil {
+		previous = tr.versionLastUsed(bad)
+	}
+	if previous == nil {
 		return nil, nil, rejection.Conflictf("no earlier version of secret %[2]s of %[1]s is kept"+remedy, tr.Name(), name)
 	}
 	return bad, previous, nil
