@@ -330,3 +330,10 @@ func TestASilentHostIsListedWithThePortOfItsOwnRelease(t *testing.T) {
 		t.Errorf("the ports have %v hosts", listed)
 	}
 }
+
+func TestAPinDoesNotShareTheConfirmationOfADrain(t *testing.T) {
+	r := newRig(t, 8, nil)
+	r.ending(r.ship("v1"))
+	r.Must(countOrder(&api.ChangeNodeRequest{Action: api.ChangeNodeRequest_ACTION_DRAIN, Hosts: named("h1", "h2", "h3", "h4", "h5"), AllowStop: true}))
+	r.wantRefusal(pinOf(false, "h1"), fleet.TakesMostHosts)
+}

@@ -34,11 +34,20 @@ func (tr *Track) orderedOut() *roaring.Bitmap {
 // BreaksFloor reports whether an order that takes some hosts out of the count must be confirmed. That is so if it would leave a stage
 // with fewer to count than before, and under half of its hosts.
 func (tr *Track) BreaksFloor(hosts *roaring.Bitmap) bool {
+	return tr.Members().Intersects(hosts) && tr.breaksFloorBeyond(hosts, tr.orderedOut())
+}
+
+// pinBreaksFloor is the same for a pin. It makes no difference if another order has the hosts out already, since the pin may outlast that.
+func (tr *Track) pinBreaksFloor(hosts *roaring.Bitmap) bool {
+	return tr.breaksFloorBeyond(hosts, tr.pinnedOrWaiting())
+}
+
+func (tr *Track) breaksFloorBeyond(hosts, outAlready *roaring.Bitmap) bool {
 	if tr.Deleted || !tr.Members().Intersects(hosts) {
 		return false
 	}
 	out, canaries := tr.orderedOut(), tr.canariesAside()
-	fresh := roaring.AndNot(hosts, roaring.Or(out, tr.labelledCanaries)) // A counted host takes the place of any other canary.
+	fresh := roaring.AndNot(hosts, roaring.Or(outAlready, tr.labelledCanaries)) // A counted host takes the place of any other canary.
 	for stage := range tr.Stages {
 		placed := tr.HostsPlacedIn(stage)
 		if placed.Intersects(fresh) && 2*int(placed.AndCardinality(roaring.Or(out, fresh))) > fleet.Count(roaring.AndNot(placed, canaries)) {

@@ -34,7 +34,7 @@ func (tr Editor) pin(by string, req *api.PinRequest) error {
 			fleet.FirstNames(tr.registry.HostNames(tried)), tr.Name())
 	} else if err := tr.checkMayPin(hosts, subject); err != nil {
 		return err
-	} else if tr.BreaksFloor(hosts) && !req.Confirmed {
+	} else if tr.pinBreaksFloor(hosts) && !req.Confirmed {
 		return members.NeedsConfirming(tr.Name())
 	}
 	var added []*api.Pin

@@ -142,7 +142,8 @@ func (c *checker) hasStarted(h *host, r *api.Rollout) bool {
 
 // diedAfterItsSwitch reports whether a host has been down since it started a rollout's build, for long enough that the leader knows.
 func (c *checker) diedAfterItsSwitch(h *host, r *api.Rollout) bool {
-	return c.hasStarted(h, r) && !h.Programs.Running() && c.w.now() > slices.Max(c.cutAt[h.Name])+2*fleet.ReportLife
+	cuts := c.cutAt[h.Name]
+	return c.hasStarted(h, r) && !h.Programs.Running() && len(cuts) > 0 && c.w.now() > slices.Max(cuts)+2*fleet.ReportLife
 }
 
 // checkFloor requires a success to count half of the hosts that no confirmed order has named. It takes those from the world and the orders.

@@ -249,7 +249,7 @@ var Bugs = []Bug{
 	},
 	{
 		Name: "every-silence-is-an-outage", Promise: "P6", What: "ignore_silent takes the victims of a build out of the count",
-		Edits: []Edit{{"internal/control/rollout/silence.go", "silent.AndNot(p.victims())", ""}},
+		Edits: []Edit{{"internal/control/rollout/victims.go", "roaring.And(p.exposure.exposed, p.countable)", "roaring.New()"}},
 		Check: withLostHosts,
 	},
 	{
