@@ -275,6 +275,8 @@ func (w *world) outcome(b *builder, commit string) string {
 	switch {
 	case err != nil:
 		return "let go: " + err.Error()
+	case result.Unclear:
+		return "unclear: " + result.Failure
 	case result.Failure != "":
 		return "blamed: " + result.Failure
 	}
@@ -388,8 +390,8 @@ func TestAFailureIsBlamedOnTheCommitOrTheBuilder(t *testing.T) {
 		{"ln -s /etc/passwd out", "blamed: the output out is a link that leads out"},
 		{"mkdir out; ln -s ../../.. out/up", "blamed: the output out cannot be shipped"},
 		{"echo write: No space left on device; false", "blamed: the build command failed: exit status 1"},
-		{killer, "let go: the build command was killed"},
-		{"", "blamed: the build command failed: signal: killed"},
+		{killer, "unclear: the build command was killed"},
+		{"", "blamed: the build command was killed (signal: killed)"},
 		{"test ! -e cache && echo cold > out", "built: cold"},
 		{"sleep 600 & echo left a child > out", "built: left a child"},
 	} {
@@ -447,9 +449,9 @@ func TestAnOutputThatFailsVerificationIsNeverPublished(t *testing.T) {
 	inCache := "cache=" + filepath.Join(t.TempDir(), "cache") + "; "
 	for _, step := range []struct{ script, want string }{
 		{inCache + "echo one > out; echo one | cksum > sum; echo rot > $cache", "built: one"},
-		{inCache + "test -e $cache || echo two > $cache; mv $cache out; echo two | cksum > sum", "let go: source.verify refused"},
+		{inCache + "test -e $cache || echo two > $cache; mv $cache out; echo two | cksum > sum", "unclear: source.verify refused"},
 		{"", "built: two"},
-		{"echo rot > out; echo three | cksum > sum", "let go: source.verify refused"},
+		{"echo rot > out; echo three | cksum > sum", "unclear: source.verify refused"},
 		{"", "blamed: source.verify refused"},
 	} {
 		if step.script != "" {

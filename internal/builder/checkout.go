@@ -71,7 +71,7 @@ func (c checkout) writeFiles(ctx context.Context, commit string) error {
 	case ctx.Err() != nil || !exited || killed(exit):
 		return err
 	case diskFull:
-		return fmt.Errorf("the checkout failed with this builder's disk full: make room in %s", filepath.Dir(c.mirror.folder()))
+		return unclearFailure("the checkout failed with this builder's disk full: make room in %s", filepath.Dir(c.mirror.folder()))
 	}
 	if damage := c.mirror.readFiles(ctx, commit); damage != nil {
 		return damage

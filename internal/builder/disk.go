@@ -2,6 +2,7 @@ package builder
 
 import (
 	"context"
+	"errors"
 	"syscall"
 	"time"
 
@@ -35,6 +36,14 @@ func watchDisk(dir string) (stop func() (wasFull bool)) {
 		cancel()
 		return <-full
 	}
+}
+
+// unclearIfDiskIsFull takes an error of the builder's own work on an output, which may be what has filled the disk.
+func unclearIfDiskIsFull(err error, dir string) error {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return unclearFailure("this builder's disk has no room for the output: make that smaller, or make room in %s\n%v", dir, err)
+	}
+	return err
 }
 
 // runsOut reports whether a disk is full or, if it goes on filling as fast, will be by the next look.

@@ -18,7 +18,7 @@ func TestAFullDiskIsNotBlamedOnTheCommit(t *testing.T) {
 	const fillBytes = "set +e; cat /dev/zero > big 2>/dev/null; sleep 2; rm big; false"
 	const fillInodes = "set +e; mkdir many; (cd many; seq 2000 | xargs touch 2>/dev/null); sleep 2; rm -r many; false"
 	for _, script := range []string{fillBytes, fillInodes} {
-		if got := w.outcome(b, w.script(script)); !strings.HasPrefix(got, "let go: the build command failed with this builder's disk full") {
+		if got := w.outcome(b, w.script(script)); !strings.HasPrefix(got, "unclear: the build command failed with this builder's disk full") {
 			t.Errorf("%q gave %q", script, got)
 		}
 	}
@@ -26,7 +26,7 @@ func TestAFullDiskIsNotBlamedOnTheCommit(t *testing.T) {
 	w.service.Source.VerifyCommand = fillBytes
 	commit := w.script("echo one > out")
 	for range 2 {
-		if got := w.outcome(b, commit); !strings.HasPrefix(got, "let go") {
+		if got := w.outcome(b, commit); !strings.HasPrefix(got, "unclear") {
 			t.Errorf("a disk that was full for source.verify gave %q", got)
 		}
 	}

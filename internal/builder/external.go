@@ -68,12 +68,12 @@ func unstated(key, path, what string) error {
 		fleet.CheckoutIncomplete, path, what, key)
 }
 
-// notFetched sorts the failure to fetch an external file. The first for a commit may be this builder's own, so another gets a try.
+// notFetched sorts the failure to fetch an external file. That may be due to the commit, to this builder or to a server.
 func (a attempt) notFetched(ctx context.Context, what string, err error) error {
-	if ctx.Err() != nil || !a.space.isRepeat(unclearFailure{a.commit, "not fetched"}) {
+	if ctx.Err() != nil {
 		return fmt.Errorf("cannot fetch %s: %w", what, err)
 	}
-	return badCommit("%scannot fetch %s: %v", fleet.CheckoutIncomplete, what, err)
+	return a.unclearAtFirst("not fetched", "%scannot fetch %s: %v", fleet.CheckoutIncomplete, what, err)
 }
 
 // listFiles returns the entries of a checkout's index that match some pathspecs.

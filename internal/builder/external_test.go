@@ -178,7 +178,7 @@ func TestSubmodulesAreFetchedWithALoginOnlyFromTheRepositorysOwnSite(t *testing.
 	guarded := w.site("secret")
 	w.addSubmodule("guarded", guarded.url+"/guarded.git", guarded.repository("guarded.git").commitFile("name", "guarded"))
 	commit = w.commit("another site's private repository")
-	w.expectOutcome(builders[0], commit, `let go: cannot fetch the submodule "guarded"`)
+	w.expectOutcome(builders[0], commit, "unclear: "+fleet.CheckoutIncomplete+`cannot fetch the submodule "guarded"`)
 	w.expectOutcome(builders[0], commit, "blamed: "+fleet.CheckoutIncomplete)
 	if other.logins.Load()+guarded.logins.Load() > 0 {
 		t.Error("another site was given a login")
@@ -193,7 +193,7 @@ func TestASubmodulesCommitThatIsPushedLateIsFetchedThen(t *testing.T) {
 	w.addSubmodule("lib", lib.repo, unpushed.commitFile("name", "late"))
 	w.service.Source.Submodules = fetch
 	commit := w.script("cp lib/name out")
-	w.expectOutcome(b, commit, "let go")
+	w.expectOutcome(b, commit, "unclear")
 	unpushed.git("push", lib.repo, "main:topic")
 	w.expectOutcome(b, commit, "built: late")
 }
@@ -238,7 +238,7 @@ func TestFilesOfLFSAreFetchedAndChecked(t *testing.T) {
 	w.expectOutcome(b, commit, `let go: this builder's copy of "model.bin" from Git LFS is damaged`)
 	w.expectOutcome(b, commit, "built: model inner")
 	src.Paths = nil
-	w.expectOutcome(b, commit, `let go: cannot fetch "unneeded.bin" from Git LFS`)
+	w.expectOutcome(b, commit, "unclear: "+fleet.CheckoutIncomplete+`cannot fetch "unneeded.bin" from Git LFS`)
 }
 
 func TestFilesOfLFSAreFetchedFromARepositoryOnTheSameMachine(t *testing.T) {

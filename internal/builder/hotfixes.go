@@ -43,8 +43,8 @@ func (b *builder) tendHotfixes(ctx context.Context, w *watcher) {
 			if err = b.buildHotfix(ctx, listed.Service, h); err == nil || errors.Is(err, errClaimLost) {
 				continue
 			}
-			failure, _ := commitFailure(err)
-			if setbacks[h.Id]++; failure != "" || setbacks[h.Id] >= maxHotfixSetbacks {
+			setbacks[h.Id]++
+			if failure := finalFailure(err, setbacks[h.Id]); failure != "" || setbacks[h.Id] >= maxHotfixSetbacks {
 				_, err = call(ctx, b.controllers.ReportHotfix, &api.HotfixReport{Service: w.service, Hotfix: h.Id, Failure: cmp.Or(failure, summarize(err))})
 			}
 		case listed.Head != "" && searched != [3]string{h.Id, h.SearchAfter, listed.Head}:

@@ -20,7 +20,7 @@ type outputs struct {
 
 // keep moves a build out of a folder, in which it has the path output, and returns it in its new place. Its files stay
 // until release is called. The result is nil if the build cannot be moved.
-func (o *outputs) keep(from, output string, source *artifact.Source) (moved *artifact.Source, release func()) {
+func (o *outputs) keep(from, output string, source *artifact.Source, trash *trash) (moved *artifact.Source, release func()) {
 	o.created.Do(func() {
 		removeTree(o.dir)
 		_ = os.Mkdir(o.dir, 0o700)
@@ -33,7 +33,7 @@ func (o *outputs) keep(from, output string, source *artifact.Source) (moved *art
 		_ = os.Remove(dir)
 		return nil, nil
 	}
-	return source.MovedTo(dir), func() { go removeTree(dir) } // Deleting a large build takes seconds.
+	return source.MovedTo(dir), func() { trash.discard(dir) } // Deleting a large build takes seconds.
 }
 
 // removeTree removes a folder even if a build has made parts of it read-only. What it cannot remove only takes space.

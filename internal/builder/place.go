@@ -74,7 +74,7 @@ func (p *place) handOver() (close func()) {
 // Git LFS.
 func (a attempt) checkOut(ctx context.Context) (mayHaveExternal bool, err error) {
 	b, p := a.builder, a.place
-	b.trash.awaitAtMost(ctx, maxTrashPerJob*cap(b.slots))
+	b.trash.awaitAtMost(ctx, maxTrashPerJob*b.slots.count)
 	if err := os.MkdirAll(a.space.dir, 0o700); err != nil {
 		return false, err
 	}
@@ -150,7 +150,7 @@ func (a attempt) keepOutput(output *artifact.Source) *artifact.Source {
 			return output
 		}
 	}
-	kept, release := a.space.outputs.keep(folder, path, output)
+	kept, release := a.space.outputs.keep(folder, path, output, &a.builder.trash)
 	if kept == nil {
 		return output
 	}

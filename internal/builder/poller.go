@@ -78,8 +78,9 @@ func (b *builder) lookAt(ctx context.Context, repository string, branches ...str
 	return seen
 }
 
-// receivedRef matches a line of git's trace in which a server gives a branch's tip.
-var receivedRef = regexp.MustCompile(`(?m)^packet: +\S+< ([0-9a-f]{40,64}) (refs/heads/[^\s\\]+)`)
+// receivedRef matches a line of git's trace in which a server gives a branch's tip. The trace writes each byte that is not ASCII as
+// an octal escape, so a name with one must not match: its beginning may be the name of another branch.
+var receivedRef = regexp.MustCompile(`(?m)^packet: +\S+< ([0-9a-f]{40,64}) (refs/heads/[^\s\\]+)(?: |\\0|$)`)
 
 // namedBranches returns the tips of some branches, by their refs. With ls-remote the server would send all of its branches, whatever is
 // asked for. Only a fetch names the ones that it wants. So this is a fetch that then declines them all, and the tips are in its trace.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -145,6 +146,11 @@ func (b *builder) tryRevert(ctx context.Context, m *mirror, job *api.RevertJob) 
 	if forward, err := m.includes(ctx, tip, line[len(line)-1]); err != nil || !forward {
 		return "", nil, cmp.Or(err, errMustWait)
 	}
+	job = proto.CloneOf(job)
+	if src, err = m.sourceAt(ctx, src, tip); err != nil {
+		return "", nil, err
+	}
+	job.Service.Source = src
 	later, err := m.commitsAfter(ctx, job, tip)
 	if existing := FindRevert(records(later), job.Culprit.Commit); err != nil || existing != "" {
 		return existing, nil, err

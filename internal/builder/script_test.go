@@ -15,7 +15,7 @@ func TestAFailingLineFailsABuildOrItsVerification(t *testing.T) {
 		}
 	}
 	w.service.Source.BuildCommand, w.service.Source.VerifyCommand = "yes | head -1 > out", "test ! -s out\ntrue"
-	if got := w.outcome(b, commit); !strings.HasPrefix(got, "let go: source.verify refused") {
+	if got := w.outcome(b, commit); !strings.HasPrefix(got, "unclear: source.verify refused") {
 		t.Errorf("the verification gave %q", got)
 	}
 }

@@ -87,7 +87,7 @@ func (a attempt) borrowSources() (*keptTree, error) {
 	if kept.fileCount < cmp.Or(b.largeTree, largeTree) {
 		return kept, nil
 	}
-	if spare := sources.addSpare(cap(b.slots)); spare != nil {
+	if spare := sources.addSpare(b.slots.count); spare != nil {
 		b.background.Go(func() {
 			defer spare.writing.Unlock()
 			_ = sources.write(b.lifetime, spare, keeper, a.commit) // The job that gets it will try again.
@@ -228,6 +228,9 @@ func (t *keptTree) move(ctx context.Context, commit string, changed map[string]b
 		if _, absent := root.Lstat(name); absent == nil {
 			if err := root.RemoveAll(name); err != nil {
 				return err
+			}
+			// Git would not remove the folders that this has left empty, since it no longer finds its file in them.
+			for parent := path.Dir(name); parent != "." && root.Remove(parent) == nil; parent = path.Dir(parent) {
 			}
 		}
 		mayHaveNewExternal = mayHaveNewExternal || submodule || attributes

@@ -10,7 +10,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
 
-// maxTrashPerJob is how many folders may await removal before new checkouts wait. A job leaves two at most.
+// maxTrashPerJob is how many folders may await removal before new checkouts wait. A job leaves three at most.
 const maxTrashPerJob = 4
 
 // trash removes folders in the background, since a large tree takes longer to remove than to check out.

@@ -20,29 +20,16 @@ const controlLogBytes = 256 << 10
 
 var errCutShort = errors.New("the build has taken far longer than its control")
 
-// slots limits how many builds run at once. A trial's job has two builds, so the number of jobs does not.
-type slots chan struct{}
-
-func (s slots) take(ctx context.Context) error {
-	select {
-	case s <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func (s slots) giveBack() { <-s }
-
 // An outcome is a build's output, or else the failure of its commit.
 type outcome struct {
 	output  *artifact.Source
 	failure string
+	unclear bool
 }
 
 // record takes what an attempt has returned, and passes on an error that is this builder's own.
 func (o *outcome) record(output *artifact.Source, err error) (own error) {
-	o.output = output
+	o.output, o.unclear = output, isUnclear(err)
 	o.failure, own = commitFailure(err)
 	return own
 }
@@ -62,21 +49,20 @@ func (a attempt) makeOutputBeside(ctx context.Context, control attempt, repeated
 	began := time.Now()
 	both.Go(func() error {
 		err := other.record(control.makeOutputInSlot(together))
-		if other.failure == "" && cap(a.slots) > 1 {
+		if other.failure == "" && a.slots.count > 1 {
 			// A build that hangs here would be repeated alone in any case, so that need not wait for a whole timeout.
 			grace := time.AfterFunc(max(2*time.Since(began), a.timeout()/10), func() { cutShort(errCutShort) })
 			context.AfterFunc(beside, func() { grace.Stop() })
 		}
 		return err
 	})
-	hungTwice := false
+	wasAlone := a.slots.count == 1
 	both.Go(func() error {
 		output, err := a.makeOutput(beside)
 		if err != nil && context.Cause(beside) == errCutShort {
 			fmt.Fprintln(a.log, "\nfleetwave: it has taken far longer than the build beside it, and is built again alone")
-			alone := time.Now()
-			output, err = a.makeOutput(together)
-			hungTwice = time.Since(alone) >= a.timeout()
+			output, err = a.makeOutputAlone(together)
+			wasAlone = true
 		}
 		return own.record(output, err)
 	})
@@ -84,14 +70,22 @@ func (a attempt) makeOutputBeside(ctx context.Context, control attempt, repeated
 
 	// Two builds can get in each other's way, as when their tests open the same port. So one that fails beside a success is repeated alone.
 	switch {
-	case err != nil || cap(a.slots) == 1 || hungTwice:
+	case err != nil:
+	case own.unclear || own.failure != "" && other.unclear:
+		// Either may have taken the room that the other lacked. The control comes last, to show that the builder is sound after the failure.
+		fmt.Fprintln(a.log, "\nfleetwave: this builder may be at fault, so each of the two commits is built again alone")
+		control.place.close()
+		if err = own.record(a.makeOutputAlone(ctx)); err == nil {
+			err = other.record(control.makeOutputAlone(ctx))
+		}
+	case wasAlone:
 	case own.failure != "" && other.failure == "" && repeatedElsewhere:
 		fmt.Fprintln(a.log, "\nfleetwave: it has failed beside another build, which counts only if it also fails alone on another builder")
 	case own.failure != "" && other.failure == "":
 		fmt.Fprintln(a.log, "\nfleetwave: it has failed beside another build, and is built again alone")
-		err = own.record(a.makeOutput(ctx))
+		err = own.record(a.makeOutputAlone(ctx))
 	case own.failure == "" && other.failure != "":
-		err = other.record(control.makeOutput(ctx))
+		err = other.record(control.makeOutputAlone(ctx))
 	}
 
 	fmt.Fprintf(a.log, "\nfleetwave: for comparison, commit %s was built too, and printed:\n%s\n", fleet.Short(control.commit), controlLog)
@@ -101,7 +95,31 @@ func (a attempt) makeOutputBeside(ctx context.Context, control attempt, repeated
 	headline, _, _ := strings.Cut(cmp.Or(other.failure, "it succeeded"), "\n")
 	fmt.Fprintf(a.log, "fleetwave: the result of commit %s: %s\n", fleet.Short(control.commit), headline)
 	if own.failure != "" {
-		return nil, other, badCommit("%s", own.failure)
+		return nil, other, commitError{errors.New(own.failure), own.unclear}
 	}
 	return own.output, other, nil
+}
+
+// makeOutputAlone is makeOutput for a failure that is to count against a commit, so no other build may be its cause. A build that seems
+// to hang lets others in again, since the fix may be among them. If it then fails before its timeout, it is built once more.
+func (a attempt) makeOutputAlone(ctx context.Context) (*artifact.Source, error) {
+	patience := gitTimeout + 2*a.timeout()
+	if usual := time.Duration(a.space.lastBuildTook.Load()); usual > 0 {
+		patience = max(2*usual, a.timeout()/10)
+	}
+	for ; ; patience = gitTimeout + 2*a.timeout() {
+		share, err := a.slots.takeAlone(ctx)
+		if err != nil {
+			return nil, err
+		}
+		a.builder.trash.awaitAtMost(ctx, 0)
+		began, taken, sharing := time.Now(), a.slots.taken.Load(), time.AfterFunc(patience, share)
+		output, err := a.makeOutputInSlot(ctx)
+		disturbed := !sharing.Stop() && a.slots.taken.Load() != taken
+		share()
+		if failure, _ := commitFailure(err); failure == "" || !disturbed || time.Since(began) >= a.timeout() {
+			return output, err
+		}
+		fmt.Fprintln(a.log, "\nfleetwave: another build has begun meanwhile, so it is built again alone")
+	}
 }

@@ -127,11 +127,12 @@ func TestATrialReportsBothOutcomesOrNeither(t *testing.T) {
 		}
 	}
 
+	if result := w.mustClaim(b, fails, killed); result.ControlFailure == "" {
+		t.Errorf("a control that was killed has passed: %v", result)
+	}
+
 	clear(w.finished)
 	clear(w.builds)
-	if _, err := w.claim(b, passes, killed); err == nil {
-		t.Error("a control that was killed counted")
-	}
 	unfetched := w.change("build", "echo new > out")
 	w.service.Source.Repository = "/nowhere"
 	if _, err := w.claim(b, fails, unfetched); err == nil {

@@ -66,7 +66,7 @@ func (b *builder) workOnTryout(ctx context.Context, service *api.Service, t *api
 			return
 		}
 		b.log.Warn("a tryout has no build", "service", service.Name, "ref", t.Ref, "err", summarize(err))
-		failure, _ := commitFailure(err)
+		failure := finalFailure(err, setbacks)
 		if refused := errors.Is(err, errNotKeptApart); failure != "" || refused || setbacks >= maxHotfixSetbacks {
 			report.Failure, report.Setback = cmp.Or(failure, summarize(err)), failure == "" || report.Commit == ""
 			if _, err = call(ctx, b.controllers.ReportTryout, report); err == nil {

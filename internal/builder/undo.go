@@ -114,10 +114,8 @@ func listedIn(list string, commits []commit) (ids []string) {
 func (m *mirror) undoCulprit(ctx context.Context, job *api.RevertJob, later []commit, tip string) (string, []*api.Change, error) {
 	culprit := job.Culprit
 	undone := []*api.Change{culprit}
-	if len(job.Dependants) == 0 {
-		if tree, err := m.undo(ctx, tip, tip, culprit); !errors.Is(err, errConflict) {
-			return tree, undone, err
-		}
+	if tree, undone, err := m.undoFromTip(ctx, job, later, tip); !errors.Is(err, errConflict) {
+		return tree, undone, err
 	}
 
 	// Start again from before the culprit, and repeat each later commit. Those that no longer apply depend on the culprit, or
@@ -137,10 +135,39 @@ func (m *mirror) undoCulprit(ctx context.Context, job *api.RevertJob, later []co
 		case gone:
 		case c.revertedFor() != "":
 			return "", nil, refuse("it conflicts with %s, which reverts another culprit: revert it by hand", fleet.Short(c.Id))
+		case slices.Contains(job.Live, c.Id):
+			return "", nil, refuse("the revert would also take out %s, which is live: merge a fix, or revert it by hand", fleet.Short(c.Id))
 		default:
 			undone = append(undone, &api.Change{Commit: c.Id, Before: before})
 		}
 		before = c.Id
+	}
+	return tree, undone, nil
+}
+
+// undoFromTip is undoCulprit if only the known dependants have to go. It takes them out newest first, as the builds that lack them have.
+func (m *mirror) undoFromTip(ctx context.Context, job *api.RevertJob, later []commit, tip string) (tree string, undone []*api.Change, err error) {
+	undone = []*api.Change{job.Culprit}
+	before := job.Culprit.Commit
+	for _, c := range later {
+		if slices.Contains(job.Dependants, c.Id) {
+			switch gone, err := m.whollyReverted(ctx, later, before, c.Id); {
+			case err != nil:
+				return "", nil, err
+			case gone:
+			case c.revertedFor() != "" || slices.Contains(job.Live, c.Id):
+				return "", nil, errConflict
+			default:
+				undone = append(undone, &api.Change{Commit: c.Id, Before: before})
+			}
+		}
+		before = c.Id
+	}
+	tree = tip
+	for i, change := range slices.Backward(undone) {
+		if tree, err = m.undo(ctx, tree, tip, change, undone[i+1:]...); err != nil {
+			return "", nil, err
+		}
 	}
 	return tree, undone, nil
 }
@@ -185,6 +212,10 @@ func records(commits []commit) (all []*api.Commit) {
 func (m *mirror) without(ctx context.Context, src *api.Source, commit string, changes []*api.Change) (string, error) {
 	if err := m.obtain(ctx, src, commit); err != nil || len(changes) == 0 {
 		return commit, err
+	}
+	src, err := m.sourceAt(ctx, src, commit)
+	if err != nil {
+		return "", err
 	}
 	tree, parent, list := commit, commit, ""
 	var conflicts conflictsWith
@@ -327,7 +358,10 @@ func (m *mirror) merge(ctx context.Context, ours, theirs string, options ...stri
 	if attributes, err := m.attributesOf(ctx, ours); err != nil {
 		return "", err
 	} else if attributes != "" {
-		account, dir = account.with("GIT_WORK_TREE="+attributes), attributes
+		if account, err = withOwnUnion(account.with("GIT_WORK_TREE=" + attributes)); err != nil {
+			return "", err
+		}
+		dir = attributes
 	}
 	merged, err := account.git(ctx, dir, slices.Concat([]string{"merge-tree", "--write-tree"}, options, []string{ours, theirs})...)
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 1 {

@@ -60,3 +60,6 @@ func Losses(t *api.Trial) string {
 
 // ProbeSuffix ends the id of a job whose build only shows where to look for a fault, and never ships.
 const ProbeSuffix = "/probe"
+
+// RepeatSuffix ends the id of a job that builds the suspect of a round alone, while another builder builds it beside the control.
+const RepeatSuffix = "-repeat"

@@ -120,6 +120,9 @@ func (br *Branch) RevertJob(c *api.Commit) *api.RevertJob {
 		if later.Seq > c.Seq && slices.ContainsFunc(undone, isNeeded) {
 			undone = append(undone, later.Id)
 		}
+		if later.Seq > c.Seq && br.described.Live(later.Commit) {
+			job.Live = append(job.Live, later.Id)
+		}
 	}
 	job.Dependants = undone[1:]
 	return job

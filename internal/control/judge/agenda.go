@@ -46,7 +46,7 @@ type Job struct {
 func (j Job) ID() string {
 	switch {
 	case j.IsRepeat:
-		return fmt.Sprintf("%s/round-%d-%s-repeat", j.Id, j.Round.Number, fleet.TreeID(j.Round.Suspect.Tree))
+		return fmt.Sprintf("%s/round-%d-%s%s", j.Id, j.Round.Number, fleet.TreeID(j.Round.Suspect.Tree), fleet.RepeatSuffix)
 	case j.Round != nil:
 		return fmt.Sprintf("%s/round-%d-%s", j.Id, j.Round.Number, fleet.TreeID(j.Round.Suspect.Tree))
 	case j.IsProbe && j.ProbeFrom > 0 && j.ProbeFrom < j.Seq:

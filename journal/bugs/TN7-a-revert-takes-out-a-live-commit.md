@@ -1,0 +1,23 @@
+# TN7. A revert takes out a live commit
+
+Found by a tester (a model), in plain use.
+
+## How it showed
+
+A commit that had shipped without the culprit was reverted with it.
+
+## Cause
+
+Builds undo what they lack from the tip. If the culprit had a dependant, its revert instead replayed the later commits, and took out each that conflicted at its own step.
+
+## Fix
+
+A revert first undoes the culprit and its known dependants from the tip, as builds do. It replays only if that conflicts. The job names the live commits, and a revert that would take one out is refused.
+
+## Cost
+
+The field `RevertJob.live`.
+
+## Test
+
+`TestARevertKeepsWhatHasShippedWithoutTheCulprit` and `TestNoRevertTakesOutALiveCommit`.
