@@ -10107,6 +10107,8 @@ type RevertJob struct {
 	Proposal *Proposal `protobuf:"bytes,250,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	// The revert may be pushed only while the branch has no change after the last of `later`, since only those have been tried as its fix.
 	OntoTriedTip bool `protobuf:"varint,8600,opt,name=onto_tried_tip,json=ontoTriedTip,proto3" json:"onto_tried_tip,omitempty"`
+	// The commits after the culprit that the stable or the rolling release has. The revert must take out none of them.
+	Live []string `protobuf:"bytes,12700,rep,name=live,proto3" json:"live,omitempty"`
 	// As in ClaimCommitResponse.
 	ReadList      uint64 `protobuf:"fixed64,10200,opt,name=read_list,json=readList,proto3" json:"read_list,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -10235,6 +10237,13 @@ func (x *RevertJob) GetOntoTriedTip() bool {
 		return x.OntoTriedTip
 	}
 	return false
+}
+
+func (x *RevertJob) GetLive() []string {
+	if x != nil {
+		return x.Live
+	}
+	return nil
 }
 
 func (x *RevertJob) GetReadList() uint64 {
@@ -11630,7 +11639,7 @@ const file_control_proto_rawDesc = "" +
 	"\x06commit\x18\x01 \x01(\tR\x06commit\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\tR\x06before\"R\n" +
 	"\x12ClaimRevertRequest\x12<\n" +
-	"\bbranches\x18\x01 \x01(\v2 .fleetwave.v1.ClaimCommitRequestR\bbranches\"\x93\x04\n" +
+	"\bbranches\x18\x01 \x01(\v2 .fleetwave.v1.ClaimCommitRequestR\bbranches\"\xa8\x04\n" +
 	"\tRevertJob\x12/\n" +
 	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12.\n" +
 	"\aculprit\x18\x02 \x01(\v2\x14.fleetwave.v1.ChangeR\aculprit\x12\x18\n" +
@@ -11649,7 +11658,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"late_fixes\x18\t \x03(\tB\x02\x18\x01R\tlateFixes\x123\n" +
 	"\bproposal\x18\xfa\x01 \x01(\v2\x16.fleetwave.v1.ProposalR\bproposal\x12%\n" +
-	"\x0eonto_tried_tip\x18\x98C \x01(\bR\fontoTriedTip\x12\x1c\n" +
+	"\x0eonto_tried_tip\x18\x98C \x01(\bR\fontoTriedTip\x12\x13\n" +
+	"\x04live\x18\x9cc \x03(\tR\x04live\x12\x1c\n" +
 	"\tread_list\x18\xd8O \x01(\x06R\breadList\"\x9b\x02\n" +
 	"\x13FinishRevertRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +

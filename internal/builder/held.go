@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/fleetwave/fleetwave/api"
 )
@@ -72,14 +73,17 @@ func (m *mirror) hasChange(ctx context.Context, id string, change *api.Change) (
 	return m.sameFiles(ctx, id, tree)
 }
 
-// readable returns those of some changes whose commits are here. It asks the repository once for each that is not. If that has
+const askForDroppedEvery = time.Minute
+
+// readable returns those of some changes whose commits are here. Now and then it asks the repository for each that is not. If that has
 // pruned it, the controllers still know its id, author and subject.
 func (w *watcher) readable(ctx context.Context, m *mirror, changes []*api.Change) (found []*api.Change) {
 	for _, change := range changes {
-		if _, asked := w.askedFor.LoadOrStore(change.Commit, true); !asked {
+		if last, asked := w.askedFor.Load(change.Commit); !asked || time.Since(last.(time.Time)) > askForDroppedEvery {
+			w.askedFor.Store(change.Commit, time.Now())
 			_ = m.obtain(ctx, w.source, change.Commit)
 		}
-		if m.has(ctx, change.Commit) && (change.Before == "" || m.has(ctx, change.Before)) {
+		if m.hasWhole(ctx, change.Commit) && (change.Before == "" || m.hasWhole(ctx, change.Before)) {
 			found = append(found, change)
 		}
 	}

@@ -112,7 +112,8 @@ func (a attempt) downloadLFS(ctx context.Context, tree workTree, missing []lfsPo
 	if filepath.IsAbs(address) {
 		address = "file://" + address
 	}
-	if server := tree.mirror.settingsIn(ctx, tree.commit, ".lfsconfig")["lfs.url"]; server != "" {
+	config := tree.mirror.settingsIn(ctx, tree.commit, ".lfsconfig")
+	if server := cmp.Or(config["lfs.url"], config["remote.origin.lfsurl"]); server != "" {
 		if from, err = a.reach(server); err != nil {
 			return err
 		}

@@ -49,6 +49,14 @@ func (m *mirror) reverts(ctx context.Context, c commit) (ids []string, err error
 		return m.revertedByForge(ctx, c)
 	}
 	for _, named := range names {
+		if quotesBoth(c.message, named) {
+			// Unless the branch has had such a commit, this is a squash of a change and its revert.
+			if onBranch, err := m.includes(ctx, c.Id, named); err != nil {
+				return nil, err
+			} else if !onBranch {
+				continue
+			}
+		}
 		if len(named) >= shortestWholeID {
 			ids = append(ids, named)
 			continue
@@ -61,6 +69,27 @@ func (m *mirror) reverts(ctx context.Context, c commit) (ids []string, err error
 		ids = append(ids, slices.DeleteFunc(strings.Fields(objects), func(id string) bool { return !m.has(ctx, id) })...)
 	}
 	return ids, nil
+}
+
+// quotesBoth reports whether a message lists the subject of a commit as well as that of its revert, as the message of a squash does.
+func quotesBoth(message, reverted string) bool {
+	var subjects []string
+	for line := range strings.Lines(message) {
+		line = strings.TrimPrefix(strings.TrimSpace(line), "* ")
+		if strings.HasPrefix(line, "This reverts commit "+reverted) {
+			break
+		} else if line != "" {
+			subjects = append(subjects, line)
+		}
+	}
+	for _, line := range slices.Backward(subjects) {
+		if subject, isRevert := strings.CutPrefix(line, `Revert "`); isRevert {
+			subject = strings.TrimSuffix(subject, `"`)
+			// `git merge --squash` puts the newest commit first.
+			return slices.Contains(subjects, subject) || strings.Contains(message+"\n", "\n    "+subject+"\n")
+		}
+	}
+	return false
 }
 
 // revertedFor returns the service for which Fleetwave made this commit as a revert, or "" if it did not.

@@ -7,7 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -27,6 +27,8 @@ import (
 const (
 	// pollTimeout bounds asking a remote for its tip.
 	pollTimeout = 20 * time.Second
+	// tagsTimeout bounds asking it for its tags before a build.
+	tagsTimeout = 3 * time.Second
 	// A fetch is given up after stallTimeout without progress. Git is silent during some of its work, so each fetch that is given up
 	// doubles the next one's patience, up to maxPatience.
 	stallTimeout, maxPatience = 30 * time.Second, gitTimeout
@@ -70,6 +72,7 @@ type mirror struct {
 	opened   bool          // the repository exists, and has no stale lock files
 	patience time.Duration // what the next fetch gets, if the last one stalled
 	last     map[fetchKey]fetchResult
+	noRoom   lackOfRoom
 
 	checking  sync.Mutex // held while it is searched for damage
 	nextCheck time.Time
@@ -165,12 +168,17 @@ func remoteRefs(ctx context.Context, dir, repository, kind, pattern string) (map
 		out, err = self().with(from.env...).with("LC_ALL=C").git(ctx, dir, "ls-remote", kind, "--", from.address, pattern)
 		return err
 	})
+	return parseRefs(out), err
+}
+
+// parseRefs reads lines that each have an id, a tab and a name.
+func parseRefs(listed string) map[string]string {
 	refs := map[string]string{}
-	for line := range strings.Lines(out) {
+	for line := range strings.Lines(listed) {
 		id, name, _ := strings.Cut(strings.TrimSpace(line), "\t")
 		refs[name] = id
 	}
-	return refs, err
+	return refs
 }
 
 // fetch brings the branch up to date, and returns its tip as of some moment after the call began.
@@ -239,7 +247,11 @@ func (m *mirror) fetchBranch(ctx context.Context, src *api.Source, key fetchKey)
 }
 
 func (m *mirror) fetchLocked(ctx context.Context, from remote, refspecs ...string) error {
+	if time.Since(m.noRoom.at) < m.noRoom.pause {
+		return errors.New(m.noRoom.err.Error()) // Without its type, it is not counted against the mirror again.
+	}
 	m.answers.forget()
+	whole := ctx
 	patience := cmp.Or(m.patience, m.stallAfter, stallTimeout)
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -259,8 +271,13 @@ func (m *mirror) fetchLocked(ctx context.Context, from remote, refspecs ...strin
 		_, err := m.account().with(from.env...).with("LC_ALL=C").watchGit(ctx, m.dir, io.MultiWriter(&m.fetching, &said), args...) // It is read in English.
 		return err
 	})
-	m.opened, m.patience = err == nil, 0 // An interrupted fetch can leave lock files.
-	if err != nil && errors.Is(context.Cause(ctx), errStalled) {
+	stalled := errors.Is(context.Cause(ctx), errStalled)
+	if m.opened, m.patience = err == nil, 0; err == nil {
+		m.noRoom = lackOfRoom{}
+	} else {
+		m.cleanUpAfter(whole, err)
+	}
+	if err != nil && stalled {
 		m.patience = min(2*patience, maxPatience)
 		return errStalled
 	} else if strings.Contains(said.String(), "shallow roots are not allowed") { // Git only warns, and leaves the branch where it was.
@@ -271,10 +288,10 @@ func (m *mirror) fetchLocked(ctx context.Context, from remote, refspecs ...strin
 
 // obtain fetches a commit unless it is here. A commit that a force push removed can often still be fetched by its id.
 func (m *mirror) obtain(ctx context.Context, src *api.Source, commit string) error {
-	if m.has(ctx, commit) {
+	if m.hasWhole(ctx, commit) {
 		return nil
 	}
-	if _, err := m.fetch(ctx, src); err != nil || m.has(ctx, commit) {
+	if _, err := m.fetch(ctx, src); err != nil || m.hasWhole(ctx, commit) {
 		return err
 	}
 	if err := m.lock(ctx); err != nil {
@@ -285,7 +302,7 @@ func (m *mirror) obtain(ctx context.Context, src *api.Source, commit string) err
 }
 
 // obtainTags sees to it that the tags which were pushed with some commits are here, if a service's builds see tags. A fetch for another
-// service may have brought those commits alone.
+// service may have brought those commits alone. It also brings tags that have been pushed since, if the repository answers.
 func (m *mirror) obtainTags(ctx context.Context, src *api.Source, commits ...string) error {
 	key := fetchFor(src)
 	for _, commit := range commits {
@@ -297,7 +314,24 @@ func (m *mirror) obtainTags(ctx context.Context, src *api.Source, commits ...str
 			return err
 		}
 	}
+	if key.withTags && m.lacksTags(ctx, src) {
+		_, err := m.fetch(ctx, src)
+		return err
+	}
 	return nil
+}
+
+// lacksTags reports whether the repository says that it has other tags than the mirror. A build does not wait long for that answer.
+func (m *mirror) lacksTags(ctx context.Context, src *api.Source) bool {
+	asking, cancel := context.WithTimeout(ctx, tagsTimeout)
+	defer cancel()
+	theirs, err := remoteRefs(asking, m.folder(), src.Repository, "--tags", "refs/tags/*")
+	if err != nil {
+		return false
+	}
+	maps.DeleteFunc(theirs, func(name, _ string) bool { return strings.HasSuffix(name, "^{}") })
+	listed, err := m.git(ctx, "for-each-ref", "--format=%(objectname)%09%(refname)", "refs/tags")
+	return err == nil && !maps.Equal(theirs, parseRefs(listed))
 }
 
 func (m *mirror) has(ctx context.Context, commit string) bool {
@@ -305,7 +339,14 @@ func (m *mirror) has(ctx context.Context, commit string) bool {
 	return err == nil
 }
 
-// open makes the repository if need be, and clears the locks that a killed git leaves. The id of any commit tells its format.
+// hasWhole is has, and also demands the commit's files and ancestors. A fetch that has broken off may have stored only the commit itself.
+// Git writes a ref only once it has everything, so only what no branch has need be searched.
+func (m *mirror) hasWhole(ctx context.Context, commit string) bool {
+	_, err := m.gitOnce(ctx, "rev-list", "--objects", "--quiet", "--not", "--branches", "--not", "--end-of-options", commit+"^{commit}", "--")
+	return err == nil
+}
+
+// open makes the repository if need be, and clears what a killed git leaves. The id of any commit tells its format.
 func (m *mirror) open(ctx context.Context, anyCommit func() (string, error)) error {
 	if m.opened {
 		return nil
@@ -314,14 +355,7 @@ func (m *mirror) open(ctx context.Context, anyCommit func() (string, error)) err
 	if err := errors.Join(os.MkdirAll(filepath.Dir(m.dir), 0o700), os.MkdirAll(m.dir, 0o755)); err != nil {
 		return err
 	}
-	err := filepath.WalkDir(m.dir, func(path string, _ fs.DirEntry, err error) error {
-		if strings.HasPrefix(path, filepath.Join(m.dir, attributesPrefix)) { // Commits have chosen the names in there.
-			return fs.SkipDir
-		} else if err == nil && strings.HasSuffix(path, ".lock") {
-			return os.Remove(path)
-		}
-		return err
-	})
+	err := m.removeLeftovers()
 	if err != nil {
 		return err
 	}
@@ -387,10 +421,7 @@ func (m *mirror) discard(ctx context.Context) {
 	defer m.mu.Unlock()
 	m.failures.Store(0)
 	m.opened, m.last = false, nil
-	defer m.answers.forget()
-	m.deletions.Add(1)
-	defer m.deletions.Add(1) // for a checkout that begins meanwhile
-	_ = os.RemoveAll(m.dir)  // If this fails, the next fetch reports it.
+	m.deleting(func() { _ = os.RemoveAll(m.dir) }) // If this fails, the next fetch reports it.
 }
 
 // readFiles fails unless every file of a commit can be read.

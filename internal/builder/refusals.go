@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"regexp"
@@ -13,8 +14,8 @@ import (
 
 const (
 	minRefusalPause, maxRefusalPause = 4 * time.Second, 30 * time.Second
-	// refusalsToSuspectLogin is how many refusals in a row keep a login from the site's other repositories too. A few may only mean that
-	// it has no right to one of them.
+	// refusalsToSuspectLogin is how many refusals in a row have the site's other repositories asked less often too. A few may only
+	// mean that the login has no right to one of them.
 	refusalsToSuspectLogin = 5
 	// forgetRefusalAfter ends the memory of a login that nothing tries any more.
 	forgetRefusalAfter = 15 * time.Minute
@@ -38,7 +39,9 @@ type loginAt struct{ login, site, address string }
 type streak struct {
 	count int
 	last  time.Time
-	err   error
+	// lastNew is when a site last got a try for a repository that had not refused. Those have turns of their own.
+	lastNew time.Time
+	err     error
 }
 
 // try runs a request to a remote, unless its login must rest. It then returns the last refusal.
@@ -63,11 +66,8 @@ func (r *refusals) try(to remote, request func() error) error {
 		if r.streaks == nil {
 			r.streaks = map[loginAt]*streak{}
 		}
-		next := &streak{count: 1, last: time.Now(), err: err}
-		if before := r.streaks[key]; before != nil {
-			next.count += before.count
-		}
-		r.streaks[key] = next
+		next := cmp.Or(r.streaks[key], &streak{})
+		next.count, next.last, next.err, r.streaks[key] = next.count+1, time.Now(), err, next
 	}
 	return err
 }
@@ -87,13 +87,18 @@ func (r *refusals) admit(atSite, here loginAt) error {
 	if own != nil && time.Since(own.last) < min(minRefusalPause<<min(own.count-1, 8), maxRefusalPause)*time.Duration(max(logins, 1)) {
 		return own.err
 	}
-	if all != nil && all.count >= refusalsToSuspectLogin && time.Since(all.last) < maxRefusalPause {
-		return all.err
-	}
-	for _, s := range []*streak{own, all} {
-		if s != nil {
-			s.last = time.Now()
+	if all != nil && all.count >= refusalsToSuspectLogin {
+		turn := &all.last
+		if own == nil {
+			turn = &all.lastNew
 		}
+		if time.Since(*turn) < maxRefusalPause {
+			return all.err
+		}
+		*turn = time.Now()
+	}
+	if own != nil {
+		own.last = time.Now()
 	}
 	return nil
 }

@@ -16,8 +16,8 @@ import (
 const maxMeetings = 50_000
 
 // sharesEdit reports whether a commit has merged a branch that may have made one of a change's edits too. Merges that are part
-// of the excepted changes do not count.
-func (m *mirror) sharesEdit(ctx context.Context, id string, change *api.Change, except ...*api.Change) (bool, error) {
+// of the excepted changes do not count. If there are paths, neither do edits outside them, nor merges that change nothing within them.
+func (m *mirror) sharesEdit(ctx context.Context, paths []string, id string, change *api.Change, except ...*api.Change) (bool, error) {
 	later, err := m.descendants(ctx, change.Commit, id)
 	if err != nil {
 		return false, err
@@ -25,12 +25,18 @@ func (m *mirror) sharesEdit(ctx context.Context, id string, change *api.Change, 
 	hasChange := func(id string) bool { return id == change.Commit || later[id].Commit != nil }
 	for _, c := range later {
 		for _, branch := range slices.DeleteFunc(slices.Clone(c.parents), hasChange) {
-			shares, err := m.mayMeet(ctx, branch, change)
+			into := c.parents[slices.IndexFunc(c.parents, hasChange)]
+			shares, err := m.mayMeet(ctx, paths, branch, change)
+			if shares && len(paths) > 0 {
+				var changed []string
+				changed, err = m.changedFiles(ctx, paths, into, c.Id)
+				shares = len(changed) > 0
+			}
 			if shares {
 				shares, err = m.outside(ctx, c.Id, except)
 			}
 			if shares {
-				shares, err = m.losesEdit(ctx, branch, c.parents[slices.IndexFunc(c.parents, hasChange)], change)
+				shares, err = m.losesEdit(ctx, paths, branch, into, change)
 			}
 			if errors.Is(err, errConflict) { // Git cannot tell.
 				return true, nil
@@ -44,12 +50,12 @@ func (m *mirror) sharesEdit(ctx context.Context, id string, change *api.Change, 
 
 // mayMeet reports whether a branch has touched a file of a change, or one that may have been renamed to it. The mirror remembers
 // these answers, so most merges cost nothing after the first build.
-func (m *mirror) mayMeet(ctx context.Context, branch string, change *api.Change) (bool, error) {
-	question := branch + change.Before + change.Commit
+func (m *mirror) mayMeet(ctx context.Context, paths []string, branch string, change *api.Change) (bool, error) {
+	question := branch + change.Before + change.Commit + strings.Join(paths, "\x00")
 	if meets, known := m.meetings.Load(question); known {
 		return meets.(bool), nil
 	}
-	files, err := m.changedFiles(ctx, nil, change.Before, change.Commit)
+	files, err := m.changedFiles(ctx, paths, change.Before, change.Commit)
 	if err != nil {
 		return false, err
 	}
@@ -83,7 +89,7 @@ func (m *mirror) outside(ctx context.Context, id string, changes []*api.Change) 
 }
 
 // losesEdit reports whether it matters if a change is undone before a branch is merged into a commit, or after.
-func (m *mirror) losesEdit(ctx context.Context, branch, into string, change *api.Change) (bool, error) {
+func (m *mirror) losesEdit(ctx context.Context, paths []string, branch, into string, change *api.Change) (bool, error) {
 	const anyHistory = "--allow-unrelated-histories"
 	after, err := m.merge(ctx, into, branch, anyHistory)
 	if err == nil {
@@ -99,12 +105,16 @@ func (m *mirror) losesEdit(ctx context.Context, branch, into string, change *api
 	if err == nil {
 		before, err = m.merge(ctx, before, branch, anyHistory)
 	}
-	return err == nil && before != after, err
+	if err != nil {
+		return false, err
+	}
+	different, err := m.changedFiles(ctx, paths, before, after)
+	return len(different) > 0, err
 }
 
 // undo takes a change out of a tree, which is that of a commit without some other changes. It is a conflict if that would take an
-// edit from a branch that stays.
-func (m *mirror) undo(ctx context.Context, tree, id string, change *api.Change, gone ...*api.Change) (string, error) {
+// edit within some paths from a branch that stays.
+func (m *mirror) undo(ctx context.Context, paths []string, tree, id string, change *api.Change, gone ...*api.Change) (string, error) {
 	left, err := m.lessRevertedParts(ctx, id, change, gone)
 	if err != nil {
 		return "", err
@@ -113,7 +123,7 @@ func (m *mirror) undo(ctx context.Context, tree, id string, change *api.Change, 
 	if err != nil {
 		return "", err
 	}
-	if shares, err := m.sharesEdit(ctx, id, change, gone...); !shares {
+	if shares, err := m.sharesEdit(ctx, paths, id, change, gone...); !shares {
 		return undone, err
 	}
 	if same, err := m.sameFiles(ctx, tree, undone); same || err != nil {
@@ -126,7 +136,7 @@ func (m *mirror) undo(ctx context.Context, tree, id string, change *api.Change, 
 func (m *mirror) repeat(ctx context.Context, tree, before string, c commit, lacking []*api.Change) (string, error) {
 	if len(c.parents) > 1 {
 		for _, change := range lacking {
-			if shares, err := m.sharesEdit(ctx, c.Id, change, &api.Change{Before: change.Commit, Commit: before}); err != nil {
+			if shares, err := m.sharesEdit(ctx, nil, c.Id, change, &api.Change{Before: change.Commit, Commit: before}); err != nil {
 				return "", err
 			} else if shares {
 				return "", errConflict

@@ -114,7 +114,7 @@ func (m *mirror) obtainFrom(ctx context.Context, from remote, commit string) err
 	if err := m.fetchLocked(ctx, from, "+refs/heads/*:refs/heads/*", "+refs/tags/*:refs/tags/*"); err != nil {
 		return err
 	}
-	if !m.has(ctx, commit) {
+	if !m.hasWhole(ctx, commit) {
 		if err := m.fetchLocked(ctx, from, commit); err != nil {
 			return fmt.Errorf("%s lacks commit %s, which may not have been pushed: %w", from.address, commit, err)
 		}

@@ -165,7 +165,7 @@ func (m *mirror) undoFromTip(ctx context.Context, job *api.RevertJob, later []co
 	}
 	tree = tip
 	for i, change := range slices.Backward(undone) {
-		if tree, err = m.undo(ctx, tree, tip, change, undone[i+1:]...); err != nil {
+		if tree, err = m.undo(ctx, nil, tree, tip, change, undone[i+1:]...); err != nil {
 			return "", nil, err
 		}
 	}
@@ -232,7 +232,7 @@ func (m *mirror) without(ctx context.Context, src *api.Source, commit string, ch
 		contained, err := m.contains(ctx, commit, change.Commit)
 		undone := tree
 		if contained {
-			undone, err = m.undo(ctx, tree, commit, change, gone...)
+			undone, err = m.undo(ctx, src.Paths, tree, commit, change, gone...)
 			if errors.Is(err, errConflict) && len(src.Paths) > 0 {
 				undone, err = m.undoWithin(ctx, src.Paths, tree, commit, change, gone)
 			}
@@ -298,7 +298,7 @@ func (m *mirror) undoWithin(ctx context.Context, paths []string, tree, id string
 	if err != nil {
 		return "", err
 	}
-	return m.undo(ctx, tree, id, &api.Change{Commit: change.Commit, Before: before}, gone...)
+	return m.undo(ctx, paths, tree, id, &api.Change{Commit: change.Commit, Before: before}, gone...)
 }
 
 // maxForeignFiles keeps a command line short.

@@ -92,6 +92,13 @@ func (br *Branch) RevertWanted(c *api.Commit) bool {
 	return e != nil && e.Convicted && !e.Fixed && !br.described.Live(c)
 }
 
+// MayTryRevert reports whether a builder may be given a commit's revert. One whose push was refused tries again after each round that the
+// commit has lost since, because a repository with a passing fault answers just as one that will always refuse.
+func (br *Branch) MayTryRevert(c *api.Commit, builder string) bool {
+	return br.RevertWanted(c) &&
+		(!slices.Contains(c.Revert.RefusedOn, builder) || c.Trial.GetLastLost().GetBegan().GetFleetMs() > c.Revert.LastRefused.GetFleetMs())
+}
+
 // RevertPending reports whether a revert of this commit is about to appear on the branch.
 func (br *Branch) RevertPending(c *api.Commit) bool {
 	return br.RevertWanted(c) && c.Revert.Refusal == ""
@@ -201,7 +208,7 @@ func (br Editor) finishRevert(builder string, done *api.FinishRevertRequest) err
 	if (done.Commit == "") == (done.Refusal == "") {
 		return rejection.Invalidf("give either the revert's commit or the refusal")
 	}
-	if !br.RevertWanted(c) || slices.Contains(c.Revert.RefusedOn, builder) {
+	if !br.MayTryRevert(c, builder) {
 		return nil
 	}
 	refusal := builder + " could not push the revert: " + done.Refusal
@@ -211,7 +218,10 @@ func (br Editor) finishRevert(builder string, done *api.FinishRevertRequest) err
 			return nil // The builder's report of the branch was overtaken, and will be repeated.
 		}
 	}
-	if c.Revert.RefusedOn = append(c.Revert.RefusedOn, builder); c.Revert.Refusal == "" {
+	if !slices.Contains(c.Revert.RefusedOn, builder) {
+		c.Revert.RefusedOn = append(c.Revert.RefusedOn, builder)
+	}
+	if c.Revert.LastRefused = br.registry.Now(); c.Revert.Refusal == "" {
 		c.Revert.Refusal = fleet.Clip(refusal, maxFailureBytes)
 		br.announceRefusal(c)
 	}
@@ -292,7 +302,7 @@ func (br *Branch) WithRevertedCommits(releases []*api.Release) (sequences []uint
 		head := br.CommitByID(r.Commit).GetSeq()
 		if br.CommitByID(r.Commit).GetDropped() || slices.ContainsFunc(br.Commits, func(c *api.Commit) bool {
 			if c.Seq > head {
-				return !c.Dropped && !c.Ignored && (slices.ContainsFunc(c.Reverts, forgotten) || br.revertsPartOf(c, r))
+				return !c.Dropped && !c.Ignored && (slices.ContainsFunc(judge.EarlierReverted(c), forgotten) || br.revertsPartOf(c, r))
 			}
 			return c.RevertedBy != "" && !slices.Contains(r.Without, c.Id) && br.CommitByID(c.RevertedBy).GetSeq() > head
 		}) {

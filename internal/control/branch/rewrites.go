@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/judge"
 	"github.com/fleetwave/fleetwave/internal/support/lists"
 )
 
@@ -68,8 +69,10 @@ func (br Editor) raiseFloorOverRewrite(needed, added []*api.Commit, partial bool
 		}
 	}
 	// A force push that drops only reverts brings their culprits back, and those must be left out again.
-	lost := slices.ContainsFunc(needed, func(c *api.Commit) bool { return len(c.Reverts) == 0 && c.RevertedBy == "" })
-	lostLive := slices.ContainsFunc(needed, func(c *api.Commit) bool { return len(c.Reverts) == 0 && c.RevertedBy == "" && c.ShippedIn != "" })
+	lost := slices.ContainsFunc(needed, func(c *api.Commit) bool { return len(judge.EarlierReverted(c)) == 0 && c.RevertedBy == "" })
+	lostLive := slices.ContainsFunc(needed, func(c *api.Commit) bool {
+		return len(judge.EarlierReverted(c)) == 0 && c.RevertedBy == "" && c.ShippedIn != ""
+	})
 	for _, c := range added {
 		c.MayHaveLiveChange = c.MayHaveLiveChange || lostLive || lost && c.HoldOrder != nil
 	}

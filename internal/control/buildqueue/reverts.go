@@ -57,5 +57,5 @@ func (q *Queue) ConfirmRevert(at *api.Stamp, builder string, req *api.ExtendClai
 
 // mayRevert is false for a frozen service, since an operator has then asked that nothing be changed.
 func mayRevert(svc *state.Service, c *api.Commit, builder string) bool {
-	return svc.RevertWanted(c) && svc.FrozenBecause == "" && !slices.Contains(c.Revert.RefusedOn, builder)
+	return svc.MayTryRevert(c, builder) && svc.FrozenBecause == ""
 }

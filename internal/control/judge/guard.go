@@ -15,7 +15,7 @@ const unguarded = api.Hold_GUARD_UNSPECIFIED
 // guard returns why trains must wait for a commit instead of going on without it. An operator's order overrules what is only
 // a precaution against leaving out a fix.
 func (w *walk) guard(c *api.Commit) api.Hold_Guard {
-	staysIn := func(id string) bool { return !anyOf([]string{id}, w.out) }
+	staysIn := func(id string) bool { return !anyOf([]string{id}, w.out) && !w.revertsACulprit(id) }
 	switch {
 	case w.Live(c):
 		return api.Hold_GUARD_LIVE
@@ -26,10 +26,23 @@ func (w *walk) guard(c *api.Commit) api.Hold_Guard {
 	case c.HoldOrder != nil && !c.MayHaveLiveChange:
 	case w.mayFixRollback(c) || c.MayHaveLiveChange:
 		return api.Hold_GUARD_MAY_FIX_ROLLBACK
-	case slices.ContainsFunc(c.Reverts, staysIn):
+	case slices.ContainsFunc(EarlierReverted(c), staysIn):
 		return api.Hold_GUARD_REVERTS_SHIPPED
 	}
 	return unguarded
+}
+
+// EarlierReverted returns the ids of the commits that a commit reverts, apart from those that it has brought to the branch itself.
+func EarlierReverted(c *api.Commit) []string {
+	if len(c.Merged) == 0 {
+		return c.Reverts
+	}
+	return slices.DeleteFunc(slices.Clone(c.Reverts), func(id string) bool { return slices.Contains(c.Merged, id) })
+}
+
+// revertsACulprit reports whether a commit is the revert of a culprit. To revert it lands the culprit again, and takes nothing from hosts.
+func (b *Branch) revertsACulprit(id string) bool {
+	return slices.ContainsFunc(b.Find(id).GetReverts(), func(reverted string) bool { return b.Find(reverted).GetRevertedWith() != "" })
 }
 
 // mayFixRollback reports whether a waiting commit could be what an operator thawed the service for.

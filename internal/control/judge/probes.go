@@ -83,7 +83,7 @@ func (w *walk) readProbes() {
 			return
 		case e.Probe != nil:
 			w.readProbe(e)
-		case mayHaveProbe && e.AwaitsRevert == "" && len(e.Reverts) == 0 && listed(w.Unproven.ByRun, e.Commit):
+		case mayHaveProbe && e.AwaitsRevert == "" && len(EarlierReverted(e.Commit)) == 0 && listed(w.Unproven.ByRun, e.Commit):
 			e.NeedsProbe = !slices.ContainsFunc(w.ProbeNeeds(e.Commit), w.mustStayOutOfProbes)
 			e.probePending = e.NeedsProbe
 		}
@@ -110,7 +110,7 @@ func (w *walk) readProbe(e *Entry) {
 func (w *walk) mustStayOutOfProbes(id string) bool {
 	c := w.Find(id)
 	e := w.line.Entry(c)
-	return c == nil || !w.Live(c) && !c.Ignored && (e == nil || e.Out || e.OnTrial || len(e.Reverts) > 0)
+	return c == nil || !w.Live(c) && !c.Ignored && (e == nil || e.Out || e.OnTrial || len(EarlierReverted(e.Commit)) > 0)
 }
 
 // ProbeNeeds returns the ids of the commits after the stable release that a commit's probe must have too, because git or a trailer says so.
