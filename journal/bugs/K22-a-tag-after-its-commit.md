@@ -9,3 +9,17 @@ In one history a tag follows the commit after any given time, and in the other n
 ## Test
 
 `knownbugs/run K22`.
+
+## A later fix
+
+Before each build, the builder compares the repository's tags with the mirror's, and fetches if they differ. If the repository does not answer within 3 s, the build goes on.
+
+A tag that is pushed after the build has begun is still missing, and that stays a known limit. When the build begins, a history in which the tag will come looks the same as one in which it never will.
+
+### Its cost
+
+One `git ls-remote` for each build that sees tags.
+
+### Its test
+
+`TestABuildHasTheTagsThatWerePushedBeforeItBegan`.
