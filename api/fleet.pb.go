@@ -6608,6 +6608,8 @@ type Revert struct {
 	Refusal string `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The builders that could not push it. Any other builder may still try.
 	RefusedOn []string `protobuf:"bytes,5,rep,name=refused_on,json=refusedOn,proto3" json:"refused_on,omitempty"`
+	// When the last of them said so. They may all try again once the culprit has lost a round that began later.
+	LastRefused *Stamp `protobuf:"bytes,12700,opt,name=last_refused,json=lastRefused,proto3" json:"last_refused,omitempty"`
 	// With on_culprit: propose, the pull request. Its message is left out.
 	Proposal      *Proposal `protobuf:"bytes,250,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -6675,6 +6677,13 @@ func (x *Revert) GetRefusal() string {
 func (x *Revert) GetRefusedOn() []string {
 	if x != nil {
 		return x.RefusedOn
+	}
+	return nil
+}
+
+func (x *Revert) GetLastRefused() *Stamp {
+	if x != nil {
+		return x.LastRefused
 	}
 	return nil
 }
@@ -9126,14 +9135,15 @@ const file_fleet_proto_rawDesc = "" +
 	"\tcommitted\x18\x02 \x01(\v2\x13.fleetwave.v1.StampR\tcommitted\x12\x1d\n" +
 	"\n" +
 	"ordered_by\x18\x03 \x01(\tR\torderedBy\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xda\x01\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\x93\x02\n" +
 	"\x06Revert\x12-\n" +
 	"\adecided\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\adecided\x12\x1b\n" +
 	"\tproved_by\x18\x02 \x03(\tR\bprovedBy\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\tR\x06commit\x12\x18\n" +
 	"\arefusal\x18\x04 \x01(\tR\arefusal\x12\x1d\n" +
 	"\n" +
-	"refused_on\x18\x05 \x03(\tR\trefusedOn\x123\n" +
+	"refused_on\x18\x05 \x03(\tR\trefusedOn\x127\n" +
+	"\flast_refused\x18\x9cc \x01(\v2\x13.fleetwave.v1.StampR\vlastRefused\x123\n" +
 	"\bproposal\x18\xfa\x01 \x01(\v2\x16.fleetwave.v1.ProposalR\bproposal\"\xac\x03\n" +
 	"\bProposal\x12\x16\n" +
 	"\x06branch\x18\x01 \x01(\tR\x06branch\x12\x1f\n" +
@@ -9642,61 +9652,62 @@ var file_fleet_proto_depIdxs = []int32{
 	19,  // 121: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
 	19,  // 122: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
 	19,  // 123: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	70,  // 124: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
-	14,  // 125: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
-	19,  // 126: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
-	19,  // 127: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	19,  // 128: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	19,  // 129: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	69,  // 130: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	71,  // 131: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
-	72,  // 132: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	19,  // 133: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	48,  // 134: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	74,  // 135: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
-	77,  // 136: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
-	78,  // 137: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
-	104, // 138: fleetwave.v1.Commit.awaited:type_name -> fleetwave.v1.Awaited
-	19,  // 139: fleetwave.v1.Commit.let_through:type_name -> fleetwave.v1.Stamp
-	105, // 140: fleetwave.v1.Commit.waiver:type_name -> fleetwave.v1.Waiver
-	106, // 141: fleetwave.v1.Commit.run_doubt:type_name -> fleetwave.v1.RunDoubt
-	71,  // 142: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
-	19,  // 143: fleetwave.v1.Commit.probe_excused:type_name -> fleetwave.v1.Stamp
-	107, // 144: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
-	19,  // 145: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
-	19,  // 146: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
-	19,  // 147: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
-	76,  // 148: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
-	76,  // 149: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
-	76,  // 150: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
-	75,  // 151: fleetwave.v1.Trial.hearing:type_name -> fleetwave.v1.Hearing
-	76,  // 152: fleetwave.v1.Hearing.open:type_name -> fleetwave.v1.Round
-	76,  // 153: fleetwave.v1.Hearing.lost:type_name -> fleetwave.v1.Round
-	19,  // 154: fleetwave.v1.Hearing.last_setback:type_name -> fleetwave.v1.Stamp
-	95,  // 155: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
-	95,  // 156: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
-	19,  // 157: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
-	19,  // 158: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
-	19,  // 159: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
-	15,  // 160: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
-	95,  // 161: fleetwave.v1.Round.repeat:type_name -> fleetwave.v1.Round.Side
-	16,  // 162: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
-	17,  // 163: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
-	19,  // 164: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
-	0,   // 165: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	39,  // 166: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	108, // 167: fleetwave.v1.Run.ReadsEntry.value:type_name -> fleetwave.v1.Read
-	36,  // 168: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	39,  // 169: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	42,  // 170: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	44,  // 171: fleetwave.v1.Policy.MaxUnavailablePerEntry.value:type_name -> fleetwave.v1.Amount
-	73,  // 172: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
-	10,  // 173: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	174, // [174:174] is the sub-list for method output_type
-	174, // [174:174] is the sub-list for method input_type
-	174, // [174:174] is the sub-list for extension type_name
-	174, // [174:174] is the sub-list for extension extendee
-	0,   // [0:174] is the sub-list for field type_name
+	19,  // 124: fleetwave.v1.Revert.last_refused:type_name -> fleetwave.v1.Stamp
+	70,  // 125: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
+	14,  // 126: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
+	19,  // 127: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	19,  // 128: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	19,  // 129: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	19,  // 130: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	69,  // 131: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	71,  // 132: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	72,  // 133: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	19,  // 134: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	48,  // 135: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	74,  // 136: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
+	77,  // 137: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
+	78,  // 138: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
+	104, // 139: fleetwave.v1.Commit.awaited:type_name -> fleetwave.v1.Awaited
+	19,  // 140: fleetwave.v1.Commit.let_through:type_name -> fleetwave.v1.Stamp
+	105, // 141: fleetwave.v1.Commit.waiver:type_name -> fleetwave.v1.Waiver
+	106, // 142: fleetwave.v1.Commit.run_doubt:type_name -> fleetwave.v1.RunDoubt
+	71,  // 143: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
+	19,  // 144: fleetwave.v1.Commit.probe_excused:type_name -> fleetwave.v1.Stamp
+	107, // 145: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
+	19,  // 146: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
+	19,  // 147: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
+	19,  // 148: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
+	76,  // 149: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
+	76,  // 150: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
+	76,  // 151: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
+	75,  // 152: fleetwave.v1.Trial.hearing:type_name -> fleetwave.v1.Hearing
+	76,  // 153: fleetwave.v1.Hearing.open:type_name -> fleetwave.v1.Round
+	76,  // 154: fleetwave.v1.Hearing.lost:type_name -> fleetwave.v1.Round
+	19,  // 155: fleetwave.v1.Hearing.last_setback:type_name -> fleetwave.v1.Stamp
+	95,  // 156: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
+	95,  // 157: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
+	19,  // 158: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
+	19,  // 159: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
+	19,  // 160: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
+	15,  // 161: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
+	95,  // 162: fleetwave.v1.Round.repeat:type_name -> fleetwave.v1.Round.Side
+	16,  // 163: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
+	17,  // 164: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
+	19,  // 165: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
+	0,   // 166: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	39,  // 167: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	108, // 168: fleetwave.v1.Run.ReadsEntry.value:type_name -> fleetwave.v1.Read
+	36,  // 169: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	39,  // 170: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	42,  // 171: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	44,  // 172: fleetwave.v1.Policy.MaxUnavailablePerEntry.value:type_name -> fleetwave.v1.Amount
+	73,  // 173: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
+	10,  // 174: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	175, // [175:175] is the sub-list for method output_type
+	175, // [175:175] is the sub-list for method input_type
+	175, // [175:175] is the sub-list for extension type_name
+	175, // [175:175] is the sub-list for extension extendee
+	0,   // [0:175] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }

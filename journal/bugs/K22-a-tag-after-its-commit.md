@@ -2,7 +2,7 @@
 
 Found by a model that read the code.
 
-## Why there is no fix
+## Why there is no whole fix
 
 In one history a tag follows the commit after any given time, and in the other none does. Until then the builder sees the same, so no wait is long enough. To build again for each tag would roll out a release that nobody has merged. `git push --atomic` sends both at once.
 
