@@ -38,7 +38,7 @@ func prepare(t *testing.T, fleet devtest.Fleet, service, version, bake string) [
 	write(t, file, fmt.Sprintf("name: %s\nrun: {user: %s, command: [%s], listen: ':%s', health: {http: /health}}\n"+
 		"rollout: {waves: [1, 100], bake: %s, deadline: 90s}\n",
 		service, me, strings.Join(supervisortest.Command(version), ", "), ports[service], bake))
-	fleet.Do(t, "apply", file)
+	fleet.Do(t, "apply", "--take-back", file) // A test may return to an earlier value, from a new copy of the file.
 	return []string{"ship", file, "--service", service}
 }
 

@@ -70,7 +70,7 @@ func applyRun(t *testing.T, fleet devtest.Fleet, name, run string) {
 	if err := os.WriteFile(file, fmt.Appendf(nil, "name: %s\nrun: %s\n", name, run), 0o644); err != nil {
 		t.Fatal(err)
 	}
-	fleet.Do(t, "apply", file)
+	fleet.Do(t, "apply", "--take-back", file) // A test may return to an earlier value, from a new copy of the file.
 }
 
 // startRegistry starts a registry that demands a password. It returns its address, and a folder in which Docker's
@@ -185,7 +185,7 @@ func testPublishedImages(t *testing.T, fleet devtest.Fleet, debian v1.Image) {
 	if err := os.WriteFile(file, []byte(text), 0o644); err != nil {
 		t.Fatal(err)
 	}
-	fleet.Do(t, "apply", file)
+	fleet.Do(t, "apply", "--take-back", file) // A test may return to an earlier value, from a new copy of the file.
 	fleet.Do(t, publish(first, firstImage)...)
 	service.awaitOnly(t, "one")
 
