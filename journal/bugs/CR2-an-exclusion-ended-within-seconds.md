@@ -10,4 +10,6 @@
 
 **Cost.** If a host is excluded in a leader's first 6 s and returns within them, it stays excluded until its next absence or `hosts include`. `status` warns of such a host.
 
-**Test.** `rollout.TestAShortSilenceAfterAnExclusionIsNoAbsence`.
+**A bug of the first fix.** The script `lost-region` failed in CI. It excludes as soon as `status` suggests that, which is the very moment at which the leader has had time for reports. The leader had not yet noted who was silent, so the exclusion never ended. It now notes that from its start.
+
+**Test.** `rollout.TestAShortSilenceAfterAnExclusionIsNoAbsence` and `rollout.TestAnExclusionEndsThoughItCameAsSoonAsANewLeaderMissedItsHost`.

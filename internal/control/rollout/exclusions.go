@@ -57,9 +57,8 @@ func (e *exclusionReview) away() *roaring.Bitmap {
 		if e.silentBefore != nil { // A host may be back before the first look after its order.
 			away.Or(roaring.And(roaring.AndNot(reporting, e.reporting), e.silentBefore))
 		}
-		e.silentBefore = silent.hosts
 	}
-	e.reporting = reporting
+	e.reporting, e.silentBefore = reporting, silent.hosts
 	return away
 }
 

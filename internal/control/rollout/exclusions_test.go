@@ -159,3 +159,21 @@ func TestAMistakenSelectorChangesNothing(t *testing.T) {
 		}
 	}
 }
+
+// The status suggests an exclusion as soon as a new leader has had time for reports, and a script may give it at once.
+func TestAnExclusionEndsThoughItCameAsSoonAsANewLeaderMissedItsHost(t *testing.T) {
+	for phase := range 8 {
+		r := settledRig(t, twoWaves())
+		r.elect()
+		r.hosts[0].dead = true
+		for r.step(); !r.leader.Term.HadTimeForReports(); {
+			r.step()
+		}
+		r.runFor(time.Duration(phase) * step)
+		r.Must(exclusionOf("name", "h1"))
+		r.hosts[0].dead = false
+		if r.runFor(3 * time.Second); r.excludedNames() != nil {
+			t.Errorf("it is still excluded, in phase %d", phase)
+		}
+	}
+}
