@@ -64,6 +64,16 @@ With that the last excuse about fallbacks went from the other world's checker. T
 
 Seed 10263 has not been mended, although later changes have shifted its timing. An operator moves a host in the middle of its turn into a shard where another has one, and both take their second look at a bad build. Each holds a turn, and `min_healthy` is kept.
 
+Nine of 300 further seeds failed, one of them against `min_healthy`.
+
+| Seeds | What happened | Mend |
+|---|---|---|
+| 20249, 20323 | A host that asked was hurried for a rollback of data that it had already finished. The leader narrows a recall only once a second. | It also goes by the present reports. |
+| 20159, 20349, 20455 | Data gave a turn to a host whose program was down, and that host used it as soon as it was up. | Such a host is deferred, and new data waits while the bound is exceeded. |
+| 20423 | A host joined the data service during a rollout, and so was not among those that wait. | Each wave makes such hosts wait. That holds for programs too. |
+
+Seeds 20230, 20238 and 20452 passed after those changes, but their causes were not traced. Every batch of new seeds has found something, so more must be played before `per` can be called checked.
+
 The real script for SD11 found one more: a replica that had crashed twice was drained while it restarted, although it was its shard's last.
 
 ## What remains

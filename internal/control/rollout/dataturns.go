@@ -102,9 +102,10 @@ func (t *Term) fitPrograms(svc *state.Service, chosen, candidates *roaring.Bitma
 		mayBeUp := roaring.FastOr(r.healthy, t.unchecked(program), t.Tracker(svc.Name()).replicas.healthy)
 		// Hosts that were down or hurried may hold more turns than the bounds allow. New data waits for all of those to end. New code waits only
 		// for the ones that are in use, since a host may need it to use its own. A rollback does not wait.
+		isNewData := program.Name() != svc.Name() && !track.TakingTurnsBack(svc.Turns)
 		inUse := roaring.AndNot(roaring.Or(restarting, r.switching.hosts), r.healthy)
 		canWait := func(host uint32) bool {
-			return !track.TakingTurnsBack(svc.Turns) && (program.Name() != svc.Name() || budget.sharesABoundWith(host, inUse))
+			return isNewData || !track.TakingTurnsBack(svc.Turns) && r.healthy.Contains(host) && budget.sharesABoundWith(host, inUse)
 		}
 		candidates = filter(candidates, func(host uint32) bool {
 			switch {
@@ -114,12 +115,25 @@ func (t *Term) fitPrograms(svc *state.Service, chosen, candidates *roaring.Bitma
 				return true // The track too has seen that it is down, and so defers it in case it comes up first.
 			case !r.healthy.Contains(host) || restarting.Contains(host) || r.switching.hosts.Contains(host):
 				// It needs no place. But the one that it has may be from a hurried rollback, or for a change that stops nothing.
-				return budget.keepsEnoughBeside(host) && !(r.healthy.Contains(host) && budget.isOverdrawnAt(host) && canWait(host))
+				return budget.keepsEnoughBeside(host) && !(budget.isOverdrawnAt(host) && canWait(host))
 			}
 			return admits(budget, host)
 		})
 	}
 	return candidates
+}
+
+// withReaderDown returns the hosts on which a program that some data restarts is down. The data may still seem healthy there.
+func (t *Term) withReaderDown(data *state.Service) *roaring.Bitmap {
+	hosts := roaring.New()
+	if fleet.IsDataService(data.Spec.Run) && fleet.KeepsReplicas(data.TurnPolicy()) {
+		for _, program := range t.programsSharingTurns(data) {
+			r := t.Tracker(program.Name()).replicas
+			r.look(program)
+			hosts.Or(roaring.AndNot(r.members, r.healthy))
+		}
+	}
+	return hosts
 }
 
 // promiseTurns records which of the hosts that a track has asked about are to get their turns.

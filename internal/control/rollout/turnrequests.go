@@ -80,7 +80,8 @@ func (t *Term) dataRecalls(program *state.Service) (recalls []dataRecall) {
 		for _, recall := range data.Recalls {
 			if left := t.Tracker(data.Name()).Rollbacks.byRecall[keyOf(recall)]; left != nil && !left.all.IsEmpty() && !recall.Superseded {
 				recalls = append(recalls, dataRecall{
-					hosts: left.all, all: fleet.Count(data.Members()), lastCall: fleet.Millis(recall.LastCallFleetMs),
+					hosts: roaring.And(left.all, t.HostsOffGoal(data)), // The recall is narrowed only now and then.
+					all:   fleet.Count(data.Members()), lastCall: fleet.Millis(recall.LastCallFleetMs),
 					began: fleet.Millis(min(recall.DueFleetMs-data.Spec.Policy.RollbackDeadlineMs, recall.LastCallFleetMs-1)),
 				})
 			}

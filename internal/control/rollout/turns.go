@@ -109,7 +109,7 @@ func (p *progress) nextTurn() (Decision, bool) {
 		d.Wait = Waitf("an operator to resume it (paused by %s)", p.PausedBy)
 	} else if chosen := p.withinProgramsBounds(p.svc, choice.chosen); !chosen.IsEmpty() {
 		d.Command = letSwitch(chosen)
-		d.Command.DeferToo = fleet.EncodeIfAny(roaring.And(choice.deferred, chosen))
+		d.Command.DeferToo = fleet.EncodeIfAny(roaring.And(roaring.Or(choice.deferred, p.withReaderDown(p.svc)), chosen))
 	} else if !choice.chosen.IsEmpty() || choice.awaitsOthers {
 		d.Wait = Waitf("a turn under the program's rollout.max_unavailable, which its own rollouts and those of its data share")
 	}

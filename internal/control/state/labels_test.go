@@ -83,3 +83,22 @@ func TestARollbackOfASecretLeavesNoHostOfARunningRolloutWithoutATurn(t *testing.
 		t.Errorf("a host that has had no turn is assigned %v", a.Release)
 	}
 }
+
+func TestAHostThatJoinsDuringARolloutWaitsForItsTurn(t *testing.T) {
+	l := New(t, 3, nil)
+	l.Must(labelled("h1", "tier", "db"))
+	l.Must(labelled("h2", "tier", "db"))
+	file := func(waves ...float64) *api.Command {
+		policy := &api.Policy{WavesPercent: waves, MaxUnavailable: &api.Amount{Hosts: 1}}
+		return fileOf(&api.Service{Name: "db", Hosts: hostsWith("tier", "db"), Run: &api.Run{Command: []string{"./db"}}, Policy: policy})
+	}
+	about(l, "db").Must(file(100))
+	shipped(l, "first")
+	l.Must(file(50, 100))
+	id := opened(l, "second")
+	l.Must(labelled("h3", "tier", "db"))
+	l.Must(open(id, 1))
+	if a := fleet.Assign(l.Svc().Goal, l.Host(3)); a.Release.Build != BuildID("first") {
+		t.Errorf("it has had no turn, and is assigned %v", a.Release)
+	}
+}

@@ -314,6 +314,7 @@ func (tr Editor) openWave(open *api.OpenWave) error {
 			notes := editNotes(r)
 			notes.FinishedWaves = append(notes.FinishedWaves, tr.WaveHosts)
 		}
+		tr.makeNewcomersWait(r)
 		if open.SilentHosts != nil {
 			editNotes(r).SilentBeforeSwitch = fleet.EncodeHosts(sets[1])
 		}

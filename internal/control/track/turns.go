@@ -40,6 +40,14 @@ func (tr Editor) beginTurns(r *api.Rollout) {
 	}
 }
 
+// makeNewcomersWait comes before each wave. Hosts that have joined the stage since the first have started its stable release, and need turns too.
+func (tr Editor) makeNewcomersWait(r *api.Rollout) {
+	if t := tr.Turns; t != nil && !TakingTurnsBack(t) && !fleet.IsRestart(r) {
+		newcomers := roaring.AndNot(tr.HostsIn(int(r.StageIndex)), roaring.FastOr(fleet.Hosts(t.Admitted), fleet.Hosts(tr.WaveHosts), tr.Canaries()))
+		t.Waiting = fleet.EncodeIfAny(roaring.Or(fleet.Hosts(t.Waiting), newcomers))
+	}
+}
+
 // makeWayForTurnsBack ends a rollout whose hosts are taking turns, since a track has only one set of turns, and a rollback goes first.
 func (tr Editor) makeWayForTurnsBack(decided *api.Stamp) {
 	if tr.Running() != nil && tr.Turns != nil && !TakingTurnsBack(tr.Turns) {

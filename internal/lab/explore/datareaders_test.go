@@ -211,3 +211,13 @@ func TestADrainDuringARollbackLeavesASwitchingReaderItsData(t *testing.T) {
 		})
 	})
 }
+
+// In the first a host was hurried for a rollback that it had finished, and in the second it got its data's turn while its program was down.
+func TestStormsThatOnceStoppedTwoReplicas(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{20249, 20349} {
+		for _, violation := range Run(seed, Mix{Data: true, Shards: true}, nil).Violations {
+			t.Errorf("%s; replay with `fleetwave-lab explore --with data,shards --seed %d`", violation, seed)
+		}
+	}
+}
