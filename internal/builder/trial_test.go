@@ -127,8 +127,11 @@ func TestATrialReportsBothOutcomesOrNeither(t *testing.T) {
 		}
 	}
 
-	if result := w.mustClaim(b, fails, killed); result.ControlFailure == "" {
-		t.Errorf("a control that was killed has passed: %v", result)
+	for _, suspect := range []string{passes, fails} {
+		result := w.mustClaim(b, suspect, killed)
+		if !strings.Contains(result.ControlFailure, "was killed") || (result.Failure == "") != (suspect == passes) {
+			t.Errorf("beside a control that was killed, the result is %v", result)
+		}
 	}
 
 	clear(w.finished)

@@ -2,6 +2,7 @@ package rollout_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -76,7 +77,10 @@ func TestNoOutageBarsABuildForLastingLong(t *testing.T) {
 				t.Fatalf("the commit is %s, the bars are %v, and the culprits %v", r.stageOf("sound"), r.Svc().Bars, r.Culprits())
 			}
 			// There the stable build can never be watched alone, so the outage looks like a build that harms its control.
-			if outage = false; name == "one wave fills the deadline" && r.awaitsPerson("sound") {
+			if outage = false; name == "one wave fills the deadline" {
+				if !r.awaitsPerson("sound") || !strings.Contains(r.waitingFor(), "--commit sound` if there was an outage") {
+					t.Fatalf("nobody is asked, and the commit is waiting for %s", r.waitingFor())
+				}
 				r.Must(statetest.Start("sound"))
 			}
 			if r.runFor(15 * time.Minute); r.stageOf("sound") != "live" {

@@ -2,6 +2,7 @@ package explore
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -71,23 +72,28 @@ func TestAVerdictIsExcusedOnlyByBadSettingsOrAKnownIssue(t *testing.T) {
 		first, bad, wasBad bool
 		stalledAt, endedAt time.Duration
 	}
+	// Only these may leave the build to a person.
+	undecided := []history{
+		{a: "rxx", b: "rxx", stalledAt: 500 * s}, {a: "rprp", b: "rprp", stalledAt: 500 * s}, {a: "xxx", b: "xxx", first: true, stalledAt: 200 * s},
+	}
 	for h, want := range map[history]string{
-		{a: "x", b: "x"}:                         "",
-		{a: "rxxx", b: "rxxxr"}:                  "",
-		{a: "xrx", b: "x"}:                       "",
-		{a: "xrx", b: "xrx"}:                     failedTwice,
-		{a: "rprp", b: "rprp"}:                   "",
-		{a: "rprp", b: "rprp", endedAt: 602 * s}: "",
+		{a: "x", b: "x"}: "",
+		{a: "rprp", b: "rprp", stalledAt: 500 * s}:                      "",
+		{a: "rxxx", b: "rxxxr"}:                                         "",
+		{a: "xrx", b: "x"}:                                              "",
+		{a: "xrx", b: "xrx"}:                                            failedTwice,
+		{a: "rprp", b: "rprp"}:                                          "",
+		{a: "rprp", b: "rprp", endedAt: 602 * s}:                        "",
 		{a: "x", b: "x", first: true, stalledAt: 200 * s, wasBad: true}: "",
-		{a: "rprp", b: "xrx"}:                                 "",
-		{a: "rprx", b: "rprx"}:                                "",
-		{a: "x", b: "x", bad: true}:                           hadBadSettings,
-		{a: "xx", bad: true}:                                  "",
-		{a: "rxx", b: "rxx", stalledAt: 500 * s}:              "",
-		{a: "rx", b: "rx", stalledAt: 500 * s}:                "",
-		{a: "xrx", b: "xrx", first: true}:                     "",
-		{a: "xxx", b: "xxx", first: true, stalledAt: 500 * s}: "",
-		{a: "xxx", b: "xxx", first: true, stalledAt: 200 * s}: "",
+		{a: "rprp", b: "xrx"}:                                           "",
+		{a: "rprx", b: "rprx"}:                                          "",
+		{a: "x", b: "x", bad: true}:                                     hadBadSettings,
+		{a: "xx", bad: true}:                                            "",
+		{a: "rxx", b: "rxx", stalledAt: 500 * s}:                        "",
+		{a: "rx", b: "rx", stalledAt: 500 * s}:                          "",
+		{a: "xrx", b: "xrx", first: true}:                               "",
+		{a: "xxx", b: "xxx", first: true, stalledAt: 500 * s}:           "",
+		{a: "xxx", b: "xxx", first: true, stalledAt: 200 * s}:           "",
 	} {
 		w := newRun(0, busyPace, nil)
 		w.spec.Policy = &api.Policy{}
@@ -126,6 +132,9 @@ func TestAVerdictIsExcusedOnlyByBadSettingsOrAKnownIssue(t *testing.T) {
 		}
 		if got := cmp.Or(c.excuseVerdict(r), &excuse{}).name; got != want {
 			t.Errorf("%+v: the excuse is %q, want %q", h, got, want)
+		}
+		if got := c.mayAwaitPerson(r); got != slices.Contains(undecided, h) {
+			t.Errorf("%+v: it may be left to a person: %t", h, got)
 		}
 	}
 }

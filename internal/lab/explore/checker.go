@@ -177,6 +177,8 @@ func (c *checker) Committed(cmd *api.Command, result state.Result) {
 	}
 	if cmd.GetSucceed() != nil {
 		c.checkShipped(svc.Latest())
+	} else if cmd.GetFail() != nil {
+		c.checkUndecided(svc.Latest())
 	}
 	c.noteWithdrawals()
 	c.noteIncidents()
