@@ -338,7 +338,23 @@ type RollbackPreview_Service struct {
 	// Set if the service ought to go back, and cannot or cannot yet. It says why.
 	StaysBecause string `protobuf:"bytes,12,opt,name=stays_because,json=staysBecause,proto3" json:"stays_because,omitempty"`
 	// The ref of a hotfix that hosts lose.
-	Hotfix        string `protobuf:"bytes,13,opt,name=hotfix,proto3" json:"hotfix,omitempty"`
+	Hotfix string `protobuf:"bytes,13,opt,name=hotfix,proto3" json:"hotfix,omitempty"`
+	// How many hosts and canaries go back, in which stages, and how many at a time if that is bounded.
+	Hosts    uint32   `protobuf:"varint,14,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	Canaries uint32   `protobuf:"varint,15,opt,name=canaries,proto3" json:"canaries,omitempty"`
+	Stages   []string `protobuf:"bytes,16,rep,name=stages,proto3" json:"stages,omitempty"`
+	Pace     string   `protobuf:"bytes,17,opt,name=pace,proto3" json:"pace,omitempty"`
+	// The first few names of the pinned hosts that lose their release.
+	MovedPins string `protobuf:"bytes,18,opt,name=moved_pins,json=movedPins,proto3" json:"moved_pins,omitempty"`
+	// The refs of the tryouts that end.
+	EndedTryouts []string `protobuf:"bytes,19,rep,name=ended_tryouts,json=endedTryouts,proto3" json:"ended_tryouts,omitempty"`
+	// What stays out afterwards unless it is given again with retry: the settings, and these versions of secrets, by name.
+	RejectsSettings bool              `protobuf:"varint,20,opt,name=rejects_settings,json=rejectsSettings,proto3" json:"rejects_settings,omitempty"`
+	RejectedSecrets map[string]uint32 `protobuf:"bytes,21,rep,name=rejected_secrets,json=rejectedSecrets,proto3" json:"rejected_secrets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// With run.once: the host whose run is stopped.
+	StopsRunOn string `protobuf:"bytes,22,opt,name=stops_run_on,json=stopsRunOn,proto3" json:"stops_run_on,omitempty"`
+	// All of the above in words, for people.
+	Lines         []*RollbackPreview_Line `protobuf:"bytes,23,rep,name=lines,proto3" json:"lines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -464,6 +480,129 @@ func (x *RollbackPreview_Service) GetHotfix() string {
 	return ""
 }
 
+func (x *RollbackPreview_Service) GetHosts() uint32 {
+	if x != nil {
+		return x.Hosts
+	}
+	return 0
+}
+
+func (x *RollbackPreview_Service) GetCanaries() uint32 {
+	if x != nil {
+		return x.Canaries
+	}
+	return 0
+}
+
+func (x *RollbackPreview_Service) GetStages() []string {
+	if x != nil {
+		return x.Stages
+	}
+	return nil
+}
+
+func (x *RollbackPreview_Service) GetPace() string {
+	if x != nil {
+		return x.Pace
+	}
+	return ""
+}
+
+func (x *RollbackPreview_Service) GetMovedPins() string {
+	if x != nil {
+		return x.MovedPins
+	}
+	return ""
+}
+
+func (x *RollbackPreview_Service) GetEndedTryouts() []string {
+	if x != nil {
+		return x.EndedTryouts
+	}
+	return nil
+}
+
+func (x *RollbackPreview_Service) GetRejectsSettings() bool {
+	if x != nil {
+		return x.RejectsSettings
+	}
+	return false
+}
+
+func (x *RollbackPreview_Service) GetRejectedSecrets() map[string]uint32 {
+	if x != nil {
+		return x.RejectedSecrets
+	}
+	return nil
+}
+
+func (x *RollbackPreview_Service) GetStopsRunOn() string {
+	if x != nil {
+		return x.StopsRunOn
+	}
+	return ""
+}
+
+func (x *RollbackPreview_Service) GetLines() []*RollbackPreview_Line {
+	if x != nil {
+		return x.Lines
+	}
+	return nil
+}
+
+type RollbackPreview_Line struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if the line continues the one before.
+	Label         string `protobuf:"bytes,1,opt,name=label,proto3" json:"label,omitempty"`
+	Text          string `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RollbackPreview_Line) Reset() {
+	*x = RollbackPreview_Line{}
+	mi := &file_after_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RollbackPreview_Line) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RollbackPreview_Line) ProtoMessage() {}
+
+func (x *RollbackPreview_Line) ProtoReflect() protoreflect.Message {
+	mi := &file_after_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RollbackPreview_Line.ProtoReflect.Descriptor instead.
+func (*RollbackPreview_Line) Descriptor() ([]byte, []int) {
+	return file_after_proto_rawDescGZIP(), []int{3, 1}
+}
+
+func (x *RollbackPreview_Line) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *RollbackPreview_Line) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
 type RollbackPreview_Commit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -474,7 +613,7 @@ type RollbackPreview_Commit struct {
 
 func (x *RollbackPreview_Commit) Reset() {
 	*x = RollbackPreview_Commit{}
-	mi := &file_after_proto_msgTypes[5]
+	mi := &file_after_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +625,7 @@ func (x *RollbackPreview_Commit) String() string {
 func (*RollbackPreview_Commit) ProtoMessage() {}
 
 func (x *RollbackPreview_Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_after_proto_msgTypes[5]
+	mi := &file_after_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +638,7 @@ func (x *RollbackPreview_Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackPreview_Commit.ProtoReflect.Descriptor instead.
 func (*RollbackPreview_Commit) Descriptor() ([]byte, []int) {
-	return file_after_proto_rawDescGZIP(), []int{3, 1}
+	return file_after_proto_rawDescGZIP(), []int{3, 2}
 }
 
 func (x *RollbackPreview_Commit) GetId() string {
@@ -537,9 +676,9 @@ const file_after_proto_rawDesc = "" +
 	"\tLingering\x12\x18\n" +
 	"\aleaving\x18\x01 \x03(\tR\aleaving\x12$\n" +
 	"\x0ebegan_fleet_ms\x18\x02 \x01(\x03R\fbeganFleetMs\x12+\n" +
-	"\x12last_call_fleet_ms\x18\x03 \x01(\x03R\x0flastCallFleetMs\"\xc4\x04\n" +
+	"\x12last_call_fleet_ms\x18\x03 \x01(\x03R\x0flastCallFleetMs\"\xca\b\n" +
 	"\x0fRollbackPreview\x12A\n" +
-	"\bservices\x18\x01 \x03(\v2%.fleetwave.v1.RollbackPreview.ServiceR\bservices\x1a\xb9\x03\n" +
+	"\bservices\x18\x01 \x03(\v2%.fleetwave.v1.RollbackPreview.ServiceR\bservices\x1a\x8d\a\n" +
 	"\aService\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1d\n" +
 	"\n" +
@@ -556,7 +695,25 @@ const file_after_proto_rawDesc = "" +
 	" \x01(\bR\afreezes\x12\x1a\n" +
 	"\bsettings\x18\v \x03(\tR\bsettings\x12#\n" +
 	"\rstays_because\x18\f \x01(\tR\fstaysBecause\x12\x16\n" +
-	"\x06hotfix\x18\r \x01(\tR\x06hotfix\x1a2\n" +
+	"\x06hotfix\x18\r \x01(\tR\x06hotfix\x12\x14\n" +
+	"\x05hosts\x18\x0e \x01(\rR\x05hosts\x12\x1a\n" +
+	"\bcanaries\x18\x0f \x01(\rR\bcanaries\x12\x16\n" +
+	"\x06stages\x18\x10 \x03(\tR\x06stages\x12\x12\n" +
+	"\x04pace\x18\x11 \x01(\tR\x04pace\x12\x1d\n" +
+	"\n" +
+	"moved_pins\x18\x12 \x01(\tR\tmovedPins\x12#\n" +
+	"\rended_tryouts\x18\x13 \x03(\tR\fendedTryouts\x12)\n" +
+	"\x10rejects_settings\x18\x14 \x01(\bR\x0frejectsSettings\x12e\n" +
+	"\x10rejected_secrets\x18\x15 \x03(\v2:.fleetwave.v1.RollbackPreview.Service.RejectedSecretsEntryR\x0frejectedSecrets\x12 \n" +
+	"\fstops_run_on\x18\x16 \x01(\tR\n" +
+	"stopsRunOn\x128\n" +
+	"\x05lines\x18\x17 \x03(\v2\".fleetwave.v1.RollbackPreview.LineR\x05lines\x1aB\n" +
+	"\x14RejectedSecretsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a0\n" +
+	"\x04Line\x12\x14\n" +
+	"\x05label\x18\x01 \x01(\tR\x05label\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\x1a2\n" +
 	"\x06Commit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubjectB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
@@ -574,7 +731,7 @@ func file_after_proto_rawDescGZIP() []byte {
 }
 
 var file_after_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_after_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_after_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_after_proto_goTypes = []any{
 	(Awaited_Reason)(0),             // 0: fleetwave.v1.Awaited.Reason
 	(*Awaited)(nil),                 // 1: fleetwave.v1.Awaited
@@ -582,17 +739,21 @@ var file_after_proto_goTypes = []any{
 	(*Lingering)(nil),               // 3: fleetwave.v1.Lingering
 	(*RollbackPreview)(nil),         // 4: fleetwave.v1.RollbackPreview
 	(*RollbackPreview_Service)(nil), // 5: fleetwave.v1.RollbackPreview.Service
-	(*RollbackPreview_Commit)(nil),  // 6: fleetwave.v1.RollbackPreview.Commit
+	(*RollbackPreview_Line)(nil),    // 6: fleetwave.v1.RollbackPreview.Line
+	(*RollbackPreview_Commit)(nil),  // 7: fleetwave.v1.RollbackPreview.Commit
+	nil,                             // 8: fleetwave.v1.RollbackPreview.Service.RejectedSecretsEntry
 }
 var file_after_proto_depIdxs = []int32{
 	0, // 0: fleetwave.v1.Awaited.reason:type_name -> fleetwave.v1.Awaited.Reason
 	5, // 1: fleetwave.v1.RollbackPreview.services:type_name -> fleetwave.v1.RollbackPreview.Service
-	6, // 2: fleetwave.v1.RollbackPreview.Service.commits:type_name -> fleetwave.v1.RollbackPreview.Commit
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	7, // 2: fleetwave.v1.RollbackPreview.Service.commits:type_name -> fleetwave.v1.RollbackPreview.Commit
+	8, // 3: fleetwave.v1.RollbackPreview.Service.rejected_secrets:type_name -> fleetwave.v1.RollbackPreview.Service.RejectedSecretsEntry
+	6, // 4: fleetwave.v1.RollbackPreview.Service.lines:type_name -> fleetwave.v1.RollbackPreview.Line
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_after_proto_init() }
@@ -606,7 +767,7 @@ func file_after_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_after_proto_rawDesc), len(file_after_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

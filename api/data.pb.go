@@ -244,6 +244,254 @@ func (x *Family) GetValue() string {
 	return ""
 }
 
+// What was shipped to a family's members together: by one `ship`, or from one commit. It is never changed, so releases may share it.
+type Shipment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Counts the family's shipments. The controllers choose it.
+	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// For `ship --each`: a digest of every member's build. A shipment with the same digest as the family's last one continues that.
+	Contents      string `protobuf:"bytes,3,opt,name=contents,proto3" json:"contents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shipment) Reset() {
+	*x = Shipment{}
+	mi := &file_data_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shipment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shipment) ProtoMessage() {}
+
+func (x *Shipment) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shipment.ProtoReflect.Descriptor instead.
+func (*Shipment) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Shipment) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Shipment) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Shipment) GetContents() string {
+	if x != nil {
+		return x.Contents
+	}
+	return ""
+}
+
+type GetFamilyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Also say what a rollback of the family's last shipment would undo.
+	ForRollback bool `protobuf:"varint,2,opt,name=for_rollback,json=forRollback,proto3" json:"for_rollback,omitempty"`
+	// With for_rollback: a rollout of the shipment that is meant, if that need not be the last.
+	Rollout       string `protobuf:"bytes,3,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetFamilyRequest) Reset() {
+	*x = GetFamilyRequest{}
+	mi := &file_data_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetFamilyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetFamilyRequest) ProtoMessage() {}
+
+func (x *GetFamilyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetFamilyRequest.ProtoReflect.Descriptor instead.
+func (*GetFamilyRequest) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GetFamilyRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *GetFamilyRequest) GetForRollback() bool {
+	if x != nil {
+		return x.ForRollback
+	}
+	return false
+}
+
+func (x *GetFamilyRequest) GetRollout() string {
+	if x != nil {
+		return x.Rollout
+	}
+	return ""
+}
+
+type GetFamilyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// All of them, in the order of their values.
+	Members []*GetFamilyResponse_Member `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	// With for_rollback: a rollout of the shipment.
+	Rollout       string `protobuf:"bytes,2,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetFamilyResponse) Reset() {
+	*x = GetFamilyResponse{}
+	mi := &file_data_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetFamilyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetFamilyResponse) ProtoMessage() {}
+
+func (x *GetFamilyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetFamilyResponse.ProtoReflect.Descriptor instead.
+func (*GetFamilyResponse) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GetFamilyResponse) GetMembers() []*GetFamilyResponse_Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *GetFamilyResponse) GetRollout() string {
+	if x != nil {
+		return x.Rollout
+	}
+	return ""
+}
+
+type GetFamilyResponse_Member struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Family  *Family                `protobuf:"bytes,2,opt,name=family,proto3" json:"family,omitempty"`
+	// With for_rollback, one of these is set: the rollout to undo, or why there is none.
+	RolloutToUndo    string `protobuf:"bytes,3,opt,name=rollout_to_undo,json=rolloutToUndo,proto3" json:"rollout_to_undo,omitempty"`
+	LeftAloneBecause string `protobuf:"bytes,4,opt,name=left_alone_because,json=leftAloneBecause,proto3" json:"left_alone_because,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *GetFamilyResponse_Member) Reset() {
+	*x = GetFamilyResponse_Member{}
+	mi := &file_data_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetFamilyResponse_Member) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetFamilyResponse_Member) ProtoMessage() {}
+
+func (x *GetFamilyResponse_Member) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetFamilyResponse_Member.ProtoReflect.Descriptor instead.
+func (*GetFamilyResponse_Member) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{4, 0}
+}
+
+func (x *GetFamilyResponse_Member) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *GetFamilyResponse_Member) GetFamily() *Family {
+	if x != nil {
+		return x.Family
+	}
+	return nil
+}
+
+func (x *GetFamilyResponse_Member) GetRolloutToUndo() string {
+	if x != nil {
+		return x.RolloutToUndo
+	}
+	return ""
+}
+
+func (x *GetFamilyResponse_Member) GetLeftAloneBecause() string {
+	if x != nil {
+		return x.LeftAloneBecause
+	}
+	return ""
+}
+
 var File_data_proto protoreflect.FileDescriptor
 
 const file_data_proto_rawDesc = "" +
@@ -268,7 +516,23 @@ const file_data_proto_rawDesc = "" +
 	"\x06Family\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\tR\x05valueB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
+	"\x05value\x18\x03 \x01(\tR\x05value\"N\n" +
+	"\bShipment\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1a\n" +
+	"\bcontents\x18\x03 \x01(\tR\bcontents\"c\n" +
+	"\x10GetFamilyRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
+	"\ffor_rollback\x18\x02 \x01(\bR\vforRollback\x12\x18\n" +
+	"\arollout\x18\x03 \x01(\tR\arollout\"\x98\x02\n" +
+	"\x11GetFamilyResponse\x12@\n" +
+	"\amembers\x18\x01 \x03(\v2&.fleetwave.v1.GetFamilyResponse.MemberR\amembers\x12\x18\n" +
+	"\arollout\x18\x02 \x01(\tR\arollout\x1a\xa6\x01\n" +
+	"\x06Member\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12,\n" +
+	"\x06family\x18\x02 \x01(\v2\x14.fleetwave.v1.FamilyR\x06family\x12&\n" +
+	"\x0frollout_to_undo\x18\x03 \x01(\tR\rrolloutToUndo\x12,\n" +
+	"\x12left_alone_because\x18\x04 \x01(\tR\x10leftAloneBecauseB$Z\"github.com/fleetwave/fleetwave/apib\x06proto3"
 
 var (
 	file_data_proto_rawDescOnce sync.Once
@@ -283,19 +547,25 @@ func file_data_proto_rawDescGZIP() []byte {
 }
 
 var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_data_proto_goTypes = []any{
-	(Read_Reload)(0), // 0: fleetwave.v1.Read.Reload
-	(*Read)(nil),     // 1: fleetwave.v1.Read
-	(*Family)(nil),   // 2: fleetwave.v1.Family
+	(Read_Reload)(0),                 // 0: fleetwave.v1.Read.Reload
+	(*Read)(nil),                     // 1: fleetwave.v1.Read
+	(*Family)(nil),                   // 2: fleetwave.v1.Family
+	(*Shipment)(nil),                 // 3: fleetwave.v1.Shipment
+	(*GetFamilyRequest)(nil),         // 4: fleetwave.v1.GetFamilyRequest
+	(*GetFamilyResponse)(nil),        // 5: fleetwave.v1.GetFamilyResponse
+	(*GetFamilyResponse_Member)(nil), // 6: fleetwave.v1.GetFamilyResponse.Member
 }
 var file_data_proto_depIdxs = []int32{
 	0, // 0: fleetwave.v1.Read.reload:type_name -> fleetwave.v1.Read.Reload
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	6, // 1: fleetwave.v1.GetFamilyResponse.members:type_name -> fleetwave.v1.GetFamilyResponse.Member
+	2, // 2: fleetwave.v1.GetFamilyResponse.Member.family:type_name -> fleetwave.v1.Family
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -309,7 +579,7 @@ func file_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   2,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

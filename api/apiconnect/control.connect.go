@@ -80,6 +80,10 @@ const (
 	ControlFindTargetProcedure = "/fleetwave.v1.Control/FindTarget"
 	// ControlPreviewRollbackProcedure is the fully-qualified name of the Control's PreviewRollback RPC.
 	ControlPreviewRollbackProcedure = "/fleetwave.v1.Control/PreviewRollback"
+	// ControlPreviewSteerProcedure is the fully-qualified name of the Control's PreviewSteer RPC.
+	ControlPreviewSteerProcedure = "/fleetwave.v1.Control/PreviewSteer"
+	// ControlGetFamilyProcedure is the fully-qualified name of the Control's GetFamily RPC.
+	ControlGetFamilyProcedure = "/fleetwave.v1.Control/GetFamily"
 	// ControlResolveProcedure is the fully-qualified name of the Control's Resolve RPC.
 	ControlResolveProcedure = "/fleetwave.v1.Control/Resolve"
 	// ControlRollbackProcedure is the fully-qualified name of the Control's Rollback RPC.
@@ -241,6 +245,10 @@ type ControlClient interface {
 	FindTarget(context.Context, *api.FindTargetRequest) (*api.FindTargetResponse, error)
 	// Says all that a rollback would change, in its own service and in those that come after it, and changes nothing.
 	PreviewRollback(context.Context, *api.RollbackRequest) (*api.RollbackPreview, error)
+	// The same for an abort, or for any other order of Steer, which must name its rollout.
+	PreviewSteer(context.Context, *api.SteerRequest) (*api.RollbackPreview, error)
+	// Lists the data services that one for_each has declared. It is refused unless the caller may view all of them.
+	GetFamily(context.Context, *api.GetFamilyRequest) (*api.GetFamilyResponse, error)
 	// With run.once: says what is to follow a run that has failed or whose outcome is unknown, or a commit that cannot run.
 	Resolve(context.Context, *api.ResolveRequest) (*api.Done, error)
 	// Ends a running rollout, or withdraws a success. Its build is barred if it brought one. If the
@@ -441,6 +449,18 @@ func NewControlClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			httpClient,
 			baseURL+ControlPreviewRollbackProcedure,
 			connect.WithSchema(controlMethods.ByName("PreviewRollback")),
+			connect.WithClientOptions(opts...),
+		),
+		previewSteer: connect.NewClient[api.SteerRequest, api.RollbackPreview](
+			httpClient,
+			baseURL+ControlPreviewSteerProcedure,
+			connect.WithSchema(controlMethods.ByName("PreviewSteer")),
+			connect.WithClientOptions(opts...),
+		),
+		getFamily: connect.NewClient[api.GetFamilyRequest, api.GetFamilyResponse](
+			httpClient,
+			baseURL+ControlGetFamilyProcedure,
+			connect.WithSchema(controlMethods.ByName("GetFamily")),
 			connect.WithClientOptions(opts...),
 		),
 		resolve: connect.NewClient[api.ResolveRequest, api.Done](
@@ -741,6 +761,8 @@ type controlClient struct {
 	listRollouts      *connect.Client[api.ListRolloutsRequest, api.ListRolloutsResponse]
 	findTarget        *connect.Client[api.FindTargetRequest, api.FindTargetResponse]
 	previewRollback   *connect.Client[api.RollbackRequest, api.RollbackPreview]
+	previewSteer      *connect.Client[api.SteerRequest, api.RollbackPreview]
+	getFamily         *connect.Client[api.GetFamilyRequest, api.GetFamilyResponse]
 	resolve           *connect.Client[api.ResolveRequest, api.Done]
 	rollback          *connect.Client[api.RollbackRequest, api.Rollout]
 	liftBar           *connect.Client[api.LiftBarRequest, api.Done]
@@ -936,6 +958,24 @@ func (c *controlClient) FindTarget(ctx context.Context, req *api.FindTargetReque
 // PreviewRollback calls fleetwave.v1.Control.PreviewRollback.
 func (c *controlClient) PreviewRollback(ctx context.Context, req *api.RollbackRequest) (*api.RollbackPreview, error) {
 	response, err := c.previewRollback.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PreviewSteer calls fleetwave.v1.Control.PreviewSteer.
+func (c *controlClient) PreviewSteer(ctx context.Context, req *api.SteerRequest) (*api.RollbackPreview, error) {
+	response, err := c.previewSteer.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetFamily calls fleetwave.v1.Control.GetFamily.
+func (c *controlClient) GetFamily(ctx context.Context, req *api.GetFamilyRequest) (*api.GetFamilyResponse, error) {
+	response, err := c.getFamily.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1376,6 +1416,10 @@ type ControlHandler interface {
 	FindTarget(context.Context, *api.FindTargetRequest) (*api.FindTargetResponse, error)
 	// Says all that a rollback would change, in its own service and in those that come after it, and changes nothing.
 	PreviewRollback(context.Context, *api.RollbackRequest) (*api.RollbackPreview, error)
+	// The same for an abort, or for any other order of Steer, which must name its rollout.
+	PreviewSteer(context.Context, *api.SteerRequest) (*api.RollbackPreview, error)
+	// Lists the data services that one for_each has declared. It is refused unless the caller may view all of them.
+	GetFamily(context.Context, *api.GetFamilyRequest) (*api.GetFamilyResponse, error)
 	// With run.once: says what is to follow a run that has failed or whose outcome is unknown, or a commit that cannot run.
 	Resolve(context.Context, *api.ResolveRequest) (*api.Done, error)
 	// Ends a running rollout, or withdraws a success. Its build is barred if it brought one. If the
@@ -1572,6 +1616,18 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 		ControlPreviewRollbackProcedure,
 		svc.PreviewRollback,
 		connect.WithSchema(controlMethods.ByName("PreviewRollback")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlPreviewSteerHandler := connect.NewUnaryHandlerSimple(
+		ControlPreviewSteerProcedure,
+		svc.PreviewSteer,
+		connect.WithSchema(controlMethods.ByName("PreviewSteer")),
+		connect.WithHandlerOptions(opts...),
+	)
+	controlGetFamilyHandler := connect.NewUnaryHandlerSimple(
+		ControlGetFamilyProcedure,
+		svc.GetFamily,
+		connect.WithSchema(controlMethods.ByName("GetFamily")),
 		connect.WithHandlerOptions(opts...),
 	)
 	controlResolveHandler := connect.NewUnaryHandlerSimple(
@@ -1886,6 +1942,10 @@ func NewControlHandler(svc ControlHandler, opts ...connect.HandlerOption) (strin
 			controlFindTargetHandler.ServeHTTP(w, r)
 		case ControlPreviewRollbackProcedure:
 			controlPreviewRollbackHandler.ServeHTTP(w, r)
+		case ControlPreviewSteerProcedure:
+			controlPreviewSteerHandler.ServeHTTP(w, r)
+		case ControlGetFamilyProcedure:
+			controlGetFamilyHandler.ServeHTTP(w, r)
 		case ControlResolveProcedure:
 			controlResolveHandler.ServeHTTP(w, r)
 		case ControlRollbackProcedure:
@@ -2053,6 +2113,14 @@ func (UnimplementedControlHandler) FindTarget(context.Context, *api.FindTargetRe
 
 func (UnimplementedControlHandler) PreviewRollback(context.Context, *api.RollbackRequest) (*api.RollbackPreview, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.PreviewRollback is not implemented"))
+}
+
+func (UnimplementedControlHandler) PreviewSteer(context.Context, *api.SteerRequest) (*api.RollbackPreview, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.PreviewSteer is not implemented"))
+}
+
+func (UnimplementedControlHandler) GetFamily(context.Context, *api.GetFamilyRequest) (*api.GetFamilyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fleetwave.v1.Control.GetFamily is not implemented"))
 }
 
 func (UnimplementedControlHandler) Resolve(context.Context, *api.ResolveRequest) (*api.Done, error) {

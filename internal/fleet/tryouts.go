@@ -24,6 +24,9 @@ const (
 // CommitTried is the stage of a commit that is not on the branch, and has a tryout.
 const CommitTried = "tried"
 
+// CommitHotfix is the stage of a commit that is not on the branch, and has been ordered as a hotfix.
+const CommitHotfix = "hotfix"
+
 // IsTryoutGroup reports whether a permit group is that of a tryout's hosts.
 func IsTryoutGroup(group string) bool { return strings.HasPrefix(group, PinGroupPrefix+TryoutPrefix) }
 

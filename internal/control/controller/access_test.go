@@ -57,7 +57,7 @@ func TestAStolenCredentialOrdersNothing(t *testing.T) {
 		load(t, fleet.IdentityDir(fleet.Of(api.Role_ROLE_STORE)[0].Name)): anyNode,
 		enrol(t, admin, api.Role_ROLE_VIEW):                               reads,
 		enrol(t, admin, api.Role_ROLE_DEPLOY): append(reads, "RegisterBuild", "StartRollout",
-			"FindTarget", "PreviewRollback", "Resolve", "Rollback", "Restart", "Rebuild", "Publish", "Steer", "Approve", "Freeze", "Thaw", "HoldCommit", "FreeCommit", "AcceptTip",
+			"FindTarget", "PreviewRollback", "PreviewSteer", "Resolve", "Rollback", "Restart", "Rebuild", "Publish", "Steer", "Approve", "Freeze", "Thaw", "HoldCommit", "FreeCommit", "AcceptTip",
 			"SetVariables", "SetSecret", "FreezeFleet", "ThawFleet", "Pin", "Unpin"),
 	}
 	for id, allowed := range may {

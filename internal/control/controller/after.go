@@ -12,12 +12,24 @@ import (
 )
 
 func (control) PreviewRollback(ctx context.Context, req *api.RollbackRequest) (*api.RollbackPreview, error) {
-	if err := checkMayOrder(ctx, req.Service); err != nil {
+	return previewOrder(ctx, &api.Command{Service: req.Service, Kind: &api.Command_Rollback{Rollback: req}})
+}
+
+func (control) PreviewSteer(ctx context.Context, req *api.SteerRequest) (*api.RollbackPreview, error) {
+	service, err := findSteered(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	return previewOrder(ctx, &api.Command{Service: service, Kind: &api.Command_Steer{Steer: req}})
+}
+
+func previewOrder(ctx context.Context, cmd *api.Command) (*api.RollbackPreview, error) {
+	if err := checkMayOrder(ctx, cmd.Service); err != nil {
 		return nil, err
 	}
 	// Like the rollback itself, it rests on no entry, since it must not wait for a log that is stuck.
 	parts, err := read(ctx, func(t *term) (*state.Preview, uint64, error) {
-		cmd := &api.Command{At: t.machine.now(), By: caller(ctx).GetName(), Service: req.Service, Kind: &api.Command_Rollback{Rollback: req}}
+		cmd.At, cmd.By = t.machine.now(), caller(ctx).GetName()
 		return &state.Preview{Order: cmd}, 0, t.state.Aim(cmd, fleet.Millis(cmd.At.FleetMs))
 	})
 	var preview *api.RollbackPreview
@@ -32,10 +44,11 @@ func (control) PreviewRollback(ctx context.Context, req *api.RollbackRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	for _, change := range preview.Services {
+	for i, change := range preview.Services {
 		if rights.Require(caller(ctx), api.Role_ROLE_VIEW, change.Service) != nil { // Another team's releases are not the caller's to see.
 			change.FromBuild, change.ToBuild, change.EndsRollout, change.Settings, change.BarredBuilds = "", "", "", nil, nil
 		}
+		change.Lines = fleet.DescribePreview(change, i > 0)
 	}
 	return preview, nil
 }

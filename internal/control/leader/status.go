@@ -345,6 +345,10 @@ func (s statusReader) HostStatus(host *api.Node, services []*state.Service) *api
 			OverdueFrom: s.service(svc.Name()).rollouts.Rollbacks.OverdueFrom(svc, host.Number),
 		}
 		s.addTurnOfHost(hs, svc, host.Number)
+		if len(svc.Pins) > 0 {
+			hs.InTryout = svc.TryoutHosts().Contains(host.Number)
+			hs.Pinned = !hs.InTryout && svc.Pinned().Contains(host.Number)
+		}
 		for _, served := range s.Reports.Served(svc) {
 			// While a host moves between relays they may disagree. It is on its goal only once both say so.
 			if reported(api.Fact_KIND_SERVES, served.Id) && (hs.ServingBuild == "" || served.Id != goal.GetId()) {

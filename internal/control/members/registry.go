@@ -46,6 +46,8 @@ type Services interface {
 	CheckNoLossOn(hosts *roaring.Bitmap) error
 	// ReadersBounds returns the bounds that a data service takes over from the programs that it restarts.
 	ReadersBounds(service string) []fleet.LabelBound
+	// LastShipments returns the last shipment of each member of a family.
+	LastShipments(family string) []*api.Shipment
 	// CheckDataToReturnTo says which data a service's earlier settings would lack. Its error completes "that release".
 	CheckDataToReturnTo(service string, earlier, present *api.Run) error
 
@@ -83,6 +85,11 @@ type Editor struct{ *Registry }
 // ReadersBounds is that of Services.
 func (reg *Registry) ReadersBounds(service string) []fleet.LabelBound {
 	return cmp.Or(reg.services, reg.original).ReadersBounds(service)
+}
+
+// LastShipments is that of Services.
+func (reg *Registry) LastShipments(family string) []*api.Shipment {
+	return cmp.Or(reg.services, reg.original).LastShipments(family)
 }
 
 // CheckDataToReturnTo is that of Services.

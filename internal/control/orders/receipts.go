@@ -147,7 +147,7 @@ func orderDigest(cmd *api.Command) []byte {
 	}
 	switch kind := order.Kind.(type) {
 	case *api.Command_StartRollout: // The build is compared by itself.
-		kind.StartRollout.Build, kind.StartRollout.BegunFleetMs, kind.StartRollout.LeaveHeld = "", 0, false
+		kind.StartRollout.Build, kind.StartRollout.BegunFleetMs, kind.StartRollout.LeaveHeld, kind.StartRollout.Shipment = "", 0, false, nil
 	case *api.Command_Publish: // A job that is run again may fail in other words, but a failure is no repeat of a success.
 		kind.Publish.Build = ""
 		if kind.Publish.Failure != "" {

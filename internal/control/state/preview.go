@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/control/track"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
@@ -15,7 +18,8 @@ const (
 	servicesPerPart = 4
 )
 
-// A Preview is of one rollback, whose order must have its time. Each later service costs a copy of its record, so it is made in parts, between
+// A Preview is of one rollback or abort, whose order must have its time.
+// Each later service costs a copy of its record, so it is made in parts, between
 // which the leader can get on with its work.
 type Preview struct {
 	Order *api.Command
@@ -83,11 +87,11 @@ func (s *State) previewIn(p *Preview, part []*Service) error {
 				return err
 			}
 		}
-		change := changeBetween(before, after)
+		change := s.changeBetween(before, after)
 		if owes {
 			change.StaysBecause = after.Stranded()
 		}
-		if after.RunsOnce() && after.WithdrawnIn(after.Stable()) != nil {
+		if after.RunsOnce() && (i == 0 || after.WithdrawnIn(after.Stable()) != nil) {
 			change.StaysBecause = "it has run.once, and what its runs have done stays done"
 		}
 		if i > 0 && change.EndsRollout == "" && change.CommitCount == 0 && change.StaysBecause == "" {
@@ -120,7 +124,7 @@ func (s *State) copyOfServices(services []*Service) *State {
 	return dryRun
 }
 
-func changeBetween(before, after *Service) *api.RollbackPreview_Service {
+func (s *State) changeBetween(before, after *Service) *api.RollbackPreview_Service {
 	from, to := before.Stable(), after.Stable()
 	change := &api.RollbackPreview_Service{
 		Service: before.Name(), FromBuild: from.GetBuild(), FromCommit: from.GetCommit(), ToBuild: to.GetBuild(), ToCommit: to.GetCommit(),
@@ -131,7 +135,7 @@ func changeBetween(before, after *Service) *api.RollbackPreview_Service {
 			from = r.Release
 		}
 	}
-	if from != nil && to != nil {
+	if from != nil && to != nil && !before.RunsOnce() && !fleet.IsDataService(to.Run) {
 		change.Settings = fleet.ChangedSettings(from.Run, to.Run)
 	}
 	if h := before.HotfixIn(from); h != nil && before.HotfixIn(to) != h {
@@ -152,5 +156,59 @@ func changeBetween(before, after *Service) *api.RollbackPreview_Service {
 		}
 		change.BarredBuilds = append(change.BarredBuilds, bar.Build)
 	}
+	addWhoGoesBack(change, before, after)
+	s.addWhatEnds(change, before, after)
 	return change
+}
+
+// addWhoGoesBack counts the hosts that an order has recalled.
+func addWhoGoesBack(change *api.RollbackPreview_Service, before, after *Service) {
+	recalled := roaring.New()
+	for _, recall := range after.Recalls {
+		if !slices.ContainsFunc(before.Recalls, func(old *api.Recall) bool { return old.Rollout == recall.Rollout && old.DueFleetMs == recall.DueFleetMs }) {
+			recalled.Or(fleet.Hosts(recall.Hosts))
+		}
+	}
+	recalled.And(before.Members())
+	recalled.AndNot(before.Drained())
+	change.Canaries = uint32(recalled.AndCardinality(before.Canaries()))
+	change.Hosts, change.Pace = uint32(fleet.Count(recalled))-change.Canaries, fleet.DescribePace(before.Spec.Policy)
+	for i, stage := range before.Spec.Stages {
+		if recalled.Intersects(before.HostsPlacedIn(i)) {
+			change.Stages = append(change.Stages, stage.Name)
+		}
+	}
+}
+
+// addWhatEnds notes the other orders that an order has undone.
+func (s *State) addWhatEnds(change *api.RollbackPreview_Service, before, after *Service) {
+	moved := roaring.New()
+	for _, pin := range before.Pins {
+		stays := func(now *api.Pin) bool { return now.Id == pin.Id && now.Release.GetId() == pin.Release.Id }
+		if pin.Release != nil && !track.IsTryoutPin(pin) && !slices.ContainsFunc(after.Pins, stays) {
+			moved.Or(before.HostsOfPin(pin))
+		}
+	}
+	change.MovedPins = fleet.FirstNames(s.HostNames(moved))
+	for _, record := range before.Tryouts {
+		if now := after.Tryout(record.Tryout.Id); !fleet.TryoutHasEnded(record.Tryout) && (now == nil || fleet.TryoutHasEnded(now.Tryout)) {
+			change.EndedTryouts = append(change.EndedTryouts, record.Tryout.Ref)
+		}
+	}
+	change.RejectedSecrets = map[string]uint32{}
+	for _, c := range after.Changes {
+		wasRejected := func(old *api.SettingsChange) bool {
+			return old.Revision == c.Revision && old.Secret.GetId() == c.Secret.GetId() && old.State == api.SettingsChange_STATE_REJECTED
+		}
+		switch {
+		case c.State != api.SettingsChange_STATE_REJECTED || slices.ContainsFunc(before.Changes, wasRejected):
+		case c.Secret != nil:
+			change.RejectedSecrets[c.Secret.Name] = c.Secret.Version
+		default:
+			change.RejectsSettings = !fleet.IsDataService(after.Spec.Run) // Its readers stay as they are.
+		}
+	}
+	if run := before.PermittedRun(); run != nil && after.PermittedRun() == nil {
+		change.StopsRunOn = run.Host
+	}
 }

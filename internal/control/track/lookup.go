@@ -104,7 +104,8 @@ func (l lookup) meantByRollback(stage string) (*api.Rollout, error) {
 		}
 		shippedSince = shippedSince || r.OrderedBy == l.by && r.ChosenBecause == "" && !r.SettingsOnly
 	}
-	return l.inForce(stage)
+	r, err := l.inForce(stage)
+	return l.pastNewReaders(r), err
 }
 
 // justStopped returns the id of a rollout that had been undone already when a rollback named it, only to stop its programs, so recently

@@ -75,6 +75,7 @@ func (tr *Track) rolloutToUndo(req *api.RollbackRequest) (*api.Rollout, error) {
 	case tr.superseded(named.Release):
 		return nil, rejection.Conflictf("a rollback now would undo rollout %s, not %s: see `fleetwave history %s`", usual.Id, named.Id, tr.Name())
 	}
+	named = tr.pastNewReaders(named)
 	if newer := tr.newerBuildInStage(named); newer != nil {
 		return nil, rejection.Conflictf("a rollback now would undo rollout %[1]s, of build %[3]s, and not only %[2]s: "+
 			"to undo both, run `fleetwave rollback %[4]s --to %[5]s`",
@@ -84,9 +85,9 @@ func (tr *Track) rolloutToUndo(req *api.RollbackRequest) (*api.Rollout, error) {
 }
 
 // pastRepeat returns the stable release's rollout for a running one that only repeats it. To end that one alone would leave every host
-// on what the operator objects to.
+// on what the operator objects to. For that reason it passes over a data service's new readers too.
 func (tr *Track) pastRepeat(r *api.Rollout) *api.Rollout {
-	if r != tr.Running() {
+	if r = tr.pastNewReaders(r); r != tr.Running() {
 		return r
 	}
 	if stable := tr.StableIn(int(r.StageIndex)); r.Release.Id == stable.GetId() {
@@ -137,7 +138,7 @@ func (tr *Track) checkBroughtItsBuild(f fault) error {
 // superseded reports whether a release that has succeeded is no longer a good one, or every stage has gone on to other code.
 func (tr *Track) superseded(r *api.Release) bool {
 	last := tr.StableIn(tr.LastStage())
-	if brought := tr.broughtCode(tr.Rollout(last.GetRollout())); brought != nil {
+	if brought := tr.pastNewReaders(tr.broughtCode(tr.Rollout(last.GetRollout()))); brought != nil {
 		last = brought.Release
 	}
 	return r.Sequence < last.GetSequence() || !slices.ContainsFunc(tr.Good(), func(good *api.Release) bool { return CodeOf(good) == CodeOf(r) })

@@ -86,6 +86,8 @@ func (tr Editor) startRollout(cmd *api.Command, req *api.StartRolloutRequest, ho
 	}
 	running := tr.Running()
 	switch {
+	case len(req.Shipment.GetId()) > maxShipmentIDBytes || len(req.Shipment.GetContents()) > maxShipmentIDBytes:
+		return nil, rejection.Invalidf("a shipment's id and its contents may have %d bytes each", maxShipmentIDBytes)
 	case tr.checkEndsNoRotation() != nil:
 		return nil, tr.checkEndsNoRotation()
 	case running.GetStageIndex() > 0 && !fleet.IsRotation(running) && !fleet.IsRestart(running):
@@ -108,7 +110,7 @@ func (tr Editor) startRollout(cmd *api.Command, req *api.StartRolloutRequest, ho
 	}
 	tr.regroup(nil)
 	r.Reason, r.Policy = fleet.Line(req.Reason, rejection.MaxSentenceBytes), cmp.Or(req.Policy, r.Policy)
-	r.BegunFleetMs = min(req.BegunFleetMs, tr.registry.Now().FleetMs)
+	r.BegunFleetMs, r.Release.Shipment = min(req.BegunFleetMs, tr.registry.Now().FleetMs), req.Shipment
 	tr.accept(r, changes)
 	tr.holdWaitingPins()
 	if tr.FrozenBecause != "" {
@@ -185,7 +187,7 @@ func (tr *Track) NewRolloutID(subject string) string {
 // accept starts a rollout in the first stage, which carries these changes to the settings.
 func (tr Editor) accept(r *api.Rollout, changes []*api.SettingsChange) {
 	r.SettingsRevision, r.SettingsWithheld = tr.SettingsRevision, len(fleet.ChangedSettings(tr.coming, tr.Spec.Run)) > 0
-	r.Revisions = tr.revisionsIn(r.Release, changes)
+	r.Revisions, r.Release.Shipment = tr.revisionsIn(r.Release, changes), tr.shipmentFor(r)
 	tr.AddRollout(r)
 	tr.Next, tr.LastSequence = nil, r.Release.Sequence
 	tr.StopFirstThrough = min(tr.StopFirstThrough, tr.LastSequence-1) // An order about a tryout says nothing of this release.

@@ -311,21 +311,32 @@ func (a *app) order(use, short string, give func(ctx context.Context, key string
 	c := command(use, short, a.connected(func(ctx context.Context, args []string) error {
 		a.givesOrder = true
 		a.key, a.keyGiven = cmp.Or(key, client.NewKey()), key != ""
-		err := give(ctx, a.key, args)
-		switch exit, ok := errors.AsType[*exitError](err); {
-		case !ok || exit.code != ExitRefused:
-		case a.client.CarriedOut() > a.preparations:
-			exit.code = ExitUnknown
-			exit.err = errors.Join(exit.err, fmt.Errorf("only a part was carried out, under --key %s: "+
-				"mend what was refused, and run the command with a new key", a.key))
-		case a.keyGiven && exit.err != nil:
-			exit.err = fmt.Errorf(
-				"%w\nThis attempt was refused, but an earlier one with the same key may have been carried out", exit.err)
-		}
-		return err
+		return a.withOrdersExitCode(give(ctx, a.key, args))
 	}))
 	c.Flags().StringVar(&key, "key", "", "an idempotency `key`: an order that is repeated with the same key is carried out only once")
 	return c
+}
+
+// withOrdersExitCode corrects the error of a command that changes the fleet. The codes 1 and 4 say that nothing has been done.
+func (a *app) withOrdersExitCode(err error) error {
+	exit, chosen := errors.AsType[*exitError](err)
+	if !chosen {
+		exit = &exitError{ExitFailed, err}
+	}
+	switch carriedOut := a.client.CarriedOut() > a.preparations; {
+	case err == nil:
+		return nil
+	case exit.code == ExitFailed && carriedOut:
+		exit.code = ExitUnknown
+		exit.err = errors.Join(exit.err, errors.New("by then the order had been carried out, or a part of it"))
+	case exit.code == ExitRefused && carriedOut:
+		exit.code = ExitUnknown
+		exit.err = errors.Join(exit.err, fmt.Errorf("only a part was carried out, under --key %s: "+
+			"mend what was refused, and run the command with a new key", a.key))
+	case exit.code == ExitRefused && a.keyGiven && exit.err != nil:
+		exit.err = fmt.Errorf("%w\nThis attempt was refused, but an earlier one with the same key may have been carried out", exit.err)
+	}
+	return exit
 }
 
 // keyIsUsed reports whether an order's key is known to have been used, by this operator or to apply a service, if one is named. The

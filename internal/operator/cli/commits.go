@@ -30,7 +30,7 @@ func (a *app) whereCommand() *cobra.Command {
 	)
 	c := command("where COMMIT", "Show how far a commit has got on its way to the fleet",
 		a.connected(func(ctx context.Context, args []string) error {
-			request.Commit = args[0]
+			request.Commit, request.OrHotfix = args[0], true
 			if err := a.checkService(ctx, request.Service); err != nil {
 				return err
 			} else if timeout > 0 {
@@ -167,7 +167,7 @@ func stageName(stage string) string { return strings.ReplaceAll(stage, "_", " ")
 func (a *app) printCommitIn(found *api.GetCommitResponse, oneOfSeveral bool) {
 	commit := found.Commit
 	t := newTable()
-	if found.Tryout != nil {
+	if found.Tryout != nil || found.Stage == fleet.CommitHotfix {
 		a.printTried(found)
 		return
 	}

@@ -7,7 +7,10 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/api/apiconnect"
@@ -70,6 +73,55 @@ func TestTheWaitForACommitLastsUntilEveryBranchHasBeenRead(t *testing.T) {
 	a.client.ControlClient = &twoBranches{gone: true}
 	if err := a.awaitCommit(t.Context(), &api.GetCommitRequest{}, time.Hour); err != nil {
 		t.Errorf("with the other branch deleted, it ends with %v", err)
+	}
+}
+
+func TestNoCommandDeniesAnOrderThatHasRun(t *testing.T) {
+	for _, c := range []struct {
+		err        error
+		carriedOut bool
+		want       int
+	}{
+		{os.ErrNotExist, false, ExitFailed}, {os.ErrNotExist, true, ExitUnknown}, {&exitError{ExitFailed, os.ErrNotExist}, true, ExitUnknown},
+		{refusedError(os.ErrNotExist), false, ExitRefused}, {refusedError(os.ErrNotExist), true, ExitUnknown}, {&exitError{code: ExitRolledBack}, true, ExitRolledBack},
+	} {
+		a := &app{client: &client.Client{}}
+		if c.carriedOut {
+			a.preparations = -1 // The client's count, zero, is then one more.
+		}
+		if exit, ok := errors.AsType[*exitError](a.withOrdersExitCode(c.err)); !ok || exit.code != c.want {
+			t.Errorf("%+v gives %v", c, exit)
+		}
+	}
+}
+
+// deletedService is unavailable at first.
+type deletedService struct {
+	apiconnect.ControlClient
+	calls int
+}
+
+func (d *deletedService) GetService(context.Context, *api.GetServiceRequest) (*api.GetServiceResponse, error) {
+	if d.calls++; d.calls == 1 {
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("no leader"))
+	}
+	return nil, connect.NewError(connect.CodeNotFound, errors.New("no service is called web"))
+}
+
+func TestTheWaitForATryoutEndsWithItsService(t *testing.T) {
+	for _, await := range []func(context.Context, *app) error{
+		func(ctx context.Context, a *app) error { return a.followTryout(ctx, "web", "t1") },
+		func(ctx context.Context, a *app) error { _, err := a.awaitHotfix(ctx, &api.HotfixRequest{Service: "web"}); return err },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			service := &deletedService{}
+			err := await(ctx, &app{stdout: io.Discard, stderr: io.Discard, client: &client.Client{ControlClient: service}})
+			if exit, ok := errors.AsType[*exitError](err); !ok || exit.code != ExitUnknown || service.calls != 2 {
+				t.Errorf("after %d calls it ends with %v", service.calls, err)
+			}
+		})
 	}
 }
 

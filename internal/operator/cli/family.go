@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"os"
@@ -17,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/distribution/artifact"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/transport/client"
 )
@@ -30,25 +33,16 @@ func eachFlag(c *cobra.Command, each *bool, what string) {
 	c.Flags().BoolVar(each, "each", false, "for a name that was declared with for_each: "+what)
 }
 
-// family returns the members of a family, in the order of their values.
-func (a *app) family(ctx context.Context, name string) (members []*api.Service, err error) {
-	list, err := a.client.ListServices(ctx, &api.ListServicesRequest{})
-	for _, s := range list.GetServices() {
-		if s.Service.GetFamily().GetName() == name {
-			members = append(members, s.Service)
-		}
-	}
-	if err == nil && len(members) == 0 {
-		err = fmt.Errorf("no data service has been declared as %s with for_each: `fleetwave status` lists the services", name)
-	}
-	slices.SortFunc(members, func(a, b *api.Service) int {
-		return cmp.Or(len(a.Name)-len(b.Name), strings.Compare(a.Name, b.Name))
-	})
-	return members, err
+type familyMember = api.GetFamilyResponse_Member
+
+// family returns all the members of a family, in the order of their values.
+func (a *app) family(ctx context.Context, name string) ([]*familyMember, error) {
+	family, err := a.client.GetFamily(ctx, &api.GetFamilyRequest{Name: name})
+	return family.GetMembers(), err
 }
 
 // forMembers does something for each member, and prints what that says once it has ended. The exit code is the one that needs most attention.
-func (a *app) forMembers(members []*api.Service, atOnce int, do func(own *app, i int) error) error {
+func (a *app) forMembers(members []*familyMember, atOnce int, do func(own *app, i int) error) error {
 	var (
 		printing sync.Mutex
 		group    errgroup.Group
@@ -69,14 +63,14 @@ func (a *app) forMembers(members []*api.Service, atOnce int, do func(own *app, i
 			defer printing.Unlock()
 			for line := range strings.Lines(said.String()) {
 				if !a.json {
-					line = member.Name + ": " + line
+					line = member.Service + ": " + line
 				}
 				fmt.Fprint(a.stdout, line)
 			}
 			if err == nil {
 				exit.code = ExitSucceeded
 			} else if exit.err != nil {
-				fmt.Fprintf(a.stderr, "%s: %s\n", member.Name, printable(client.Message(exit.err)))
+				fmt.Fprintf(a.stderr, "%s: %s\n", member.Service, printable(client.Message(exit.err)))
 			}
 			codes[exit.code]++
 			return nil
@@ -103,8 +97,7 @@ func (w *lockedWriter) Write(p []byte) (int, error) {
 	return w.to.Write(p)
 }
 
-// shipEach ships to every member what a folder has under its value. The rollouts share the time at which the command began, by which a
-// rollback knows them.
+// shipEach ships to every member what a folder has under its value. It reads all of that before its first order.
 func (a *app) shipEach(ctx context.Context, request *api.StartRolloutRequest, args []string, program *programFlags, detach bool) error {
 	if len(args) == 0 {
 		return usageError("--each needs PATH: a folder with an entry for each value of the label")
@@ -116,15 +109,24 @@ func (a *app) shipEach(ctx context.Context, request *api.StartRolloutRequest, ar
 	if err != nil {
 		return refusedError(err)
 	}
-	request.Service = members[0].Name
+	request.Service = members[0].Service
 	if err := a.noteBeginning(ctx, request, nil); err != nil {
 		return err
 	}
+	sources := make([]*artifact.Source, len(members))
+	if err := a.forMembers(members, maxMembersAtOnce, func(_ *app, i int) (err error) {
+		sources[i], err = cut(filepath.Join(args[0], members[i].Family.Value))
+		return err
+	}); err != nil {
+		a.notef("Nothing has been shipped.")
+		return err
+	}
+	request.Shipment = shipmentOf(request.Key, sources)
 	rollouts := make([]*api.Rollout, len(members))
 	err = a.forMembers(members, maxMembersAtOnce, func(own *app, i int) (err error) {
 		request, flags, value := proto.CloneOf(request), *program, members[i].Family.Value
-		request.Service, request.Key = members[i].Name, partKey(request.Key, "/"+members[i].Name)
-		if flags.base != "" {
+		request.Service, request.Key = members[i].Service, partKey(request.Key, "/"+members[i].Service)
+		if flags.source = sources[i]; flags.base != "" {
 			flags.base = filepath.Join(flags.base, value)
 		}
 		own.started = func(r *api.Rollout) (follow bool) { rollouts[i] = r; return detach }
@@ -136,8 +138,17 @@ func (a *app) shipEach(ctx context.Context, request *api.StartRolloutRequest, ar
 	return cmp.Or(err, a.awaitEach(ctx, members, rollouts))
 }
 
+// shipmentOf returns the shipment of an order. A repeat with the same key has the same id, and one with the same files the same contents.
+func shipmentOf(key string, sources []*artifact.Source) *api.Shipment {
+	id, contents := sha256.Sum256([]byte(key)), sha256.New()
+	for _, source := range sources {
+		fmt.Fprintln(contents, source.Manifest.ID())
+	}
+	return &api.Shipment{Id: hex.EncodeToString(id[:8]), Contents: hex.EncodeToString(contents.Sum(nil)[:8])}
+}
+
 // checkOneEntryEach refuses a folder from which some member would get nothing, or that has something for no member.
-func checkOneEntryEach(dir string, members []*api.Service) error {
+func checkOneEntryEach(dir string, members []*familyMember) error {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return explainMissing(err)
@@ -148,7 +159,7 @@ func checkOneEntryEach(dir string, members []*api.Service) error {
 	}
 	for _, member := range members {
 		if f := member.Family; !names[f.Value] {
-			return fmt.Errorf("%s has nothing called %s, for %s %[2]s: to ship only some, name each, as in --service %[4]s", dir, f.Value, f.Label, members[0].Name)
+			return fmt.Errorf("%s has nothing called %s, for %s %[2]s: to ship only some, name each, as in --service %[4]s", dir, f.Value, f.Label, members[0].Service)
 		}
 		delete(names, member.Family.Value)
 	}
@@ -161,7 +172,7 @@ func checkOneEntryEach(dir string, members []*api.Service) error {
 }
 
 // awaitEach prints how each member's rollout ends. Those that are nil are left out.
-func (a *app) awaitEach(ctx context.Context, members []*api.Service, rollouts []*api.Rollout) error {
+func (a *app) awaitEach(ctx context.Context, members []*familyMember, rollouts []*api.Rollout) error {
 	const mostAwaited = 100
 	return a.forMembers(members, mostAwaited, func(own *app, i int) (err error) {
 		r, view := rollouts[i], own.newProgress()
@@ -178,7 +189,7 @@ func (a *app) awaitEach(ctx context.Context, members []*api.Service, rollouts []
 }
 
 // newestRollouts returns the members of a family, and the newest rollout of each or nil.
-func (a *app) newestRollouts(ctx context.Context, name string) ([]*api.Service, []*api.Rollout, error) {
+func (a *app) newestRollouts(ctx context.Context, name string) ([]*familyMember, []*api.Rollout, error) {
 	members, err := a.family(ctx, name)
 	if err != nil {
 		return nil, nil, err
@@ -188,7 +199,7 @@ func (a *app) newestRollouts(ctx context.Context, name string) ([]*api.Service, 
 	group.SetLimit(maxMembersAtOnce)
 	for i, member := range members {
 		group.Go(func() error {
-			list, err := a.client.ListRollouts(ctx, &api.ListRolloutsRequest{Service: member.Name, Limit: 1})
+			list, err := a.client.ListRollouts(ctx, &api.ListRolloutsRequest{Service: member.Service, Limit: 1})
 			if len(list.GetRollouts()) > 0 {
 				rollouts[i], err = a.client.GetRollout(ctx, &api.GetRolloutRequest{Rollout: list.Rollouts[0].Id})
 			}
@@ -217,66 +228,40 @@ func (a *app) rollBackEach(ctx context.Context, request *api.RollbackRequest) er
 	if request.To+request.Secret+request.Stage != "" {
 		return usageError("--each cannot be used with --to, --secret or --stage: name one service, as in %s-VALUE", request.Service)
 	}
-	members, rollouts, err := a.newestRollouts(ctx, request.Service)
+	family, err := a.client.GetFamily(ctx, &api.GetFamilyRequest{Name: request.Service, ForRollback: true, Rollout: request.Rollout})
 	if err != nil {
 		return refusedError(err)
 	}
-	last := slices.MaxFunc(rollouts, func(a, b *api.Rollout) int {
-		return cmp.Compare(a.GetAccepted().GetFleetMs(), b.GetAccepted().GetFleetMs())
-	})
-	if request.Rollout != "" {
-		if last, err = a.client.GetRollout(ctx, &api.GetRolloutRequest{Rollout: request.Rollout}); err != nil {
-			return refusedError(err)
-		} else if !slices.ContainsFunc(members, func(s *api.Service) bool { return s.Name == last.Service }) {
-			return refusedError(fmt.Errorf("rollout %s is of %s, which is not one of %s", last.Id, last.Service, request.Service))
-		}
-	}
-	isNamed := request.Rollout != ""
-	request.Rollout = last.Id
+	members, isNamed := family.Members, request.Rollout != ""
+	request.Rollout = family.Rollout
 	a.repeatCommand = wholeCommand(a.running, request)
 	if a.keyGiven && !a.running.Flags().Changed("rollout") {
 		return refusedError(fmt.Errorf("with --key an order must name its target, so that a repeat cannot hit a newer one. "+
 			"To undo what was shipped last, run:\n  %s --key %s", a.repeatCommand, shellWord(a.key)))
 	}
-	for i, member := range members {
-		if isNamed || whyNotUndone(rollouts[i], last) != "" {
+	for _, member := range members {
+		if isNamed || member.RolloutToUndo == "" {
 			continue
 		}
 		// The lookup refuses an order that may be a late repeat of a rollback, and would hit the fix.
-		if _, err := a.client.FindTarget(ctx, fleet.AskForTarget(&api.RollbackRequest{Service: member.Name})); err != nil {
+		if _, err := a.client.FindTarget(ctx, fleet.AskForTarget(&api.RollbackRequest{Service: member.Service})); err != nil {
 			a.notef("Nothing has been rolled back. To undo the last shipment in all of them on purpose, run:\n  %s", a.repeatCommand)
 			return refusedError(err)
 		}
 	}
-	a.notef("The target is what was shipped together with rollout %s.", last.Id)
+	a.notef("The target is what was shipped together with rollout %s.", family.Rollout)
 	return a.forMembers(members, maxMembersAtOnce, func(own *app, i int) error {
-		if why := whyNotUndone(rollouts[i], last); why != "" {
-			return own.showf(map[string]string{"service": members[i].Name, "left_alone": why}, "Left alone: %s.", why)
+		if why := members[i].LeftAloneBecause; why != "" {
+			return own.showf(map[string]string{"service": members[i].Service, "left_alone": why}, "Left alone: %s.", why)
 		}
 		order := proto.CloneOf(request)
-		order.Key, order.Service, order.Rollout = partKey(request.Key, "/"+members[i].Name), members[i].Name, rollouts[i].Id
+		order.Key, order.Service, order.Rollout = partKey(request.Key, "/"+members[i].Service), members[i].Service, members[i].RolloutToUndo
 		r, err := own.client.Rollback(ctx, order)
 		if err != nil {
 			return orderError(err, request.Key)
 		}
 		return own.show(r, func() { own.printUndone(r, own.fetchOutcome(ctx, r.Service)) })
 	})
-}
-
-// whyNotUndone says why a member's newest rollout is not to be undone together with the target, or is empty.
-func whyNotUndone(r, target *api.Rollout) string {
-	together := r.GetBegunFleetMs() == target.BegunFleetMs && r.GetRelease().GetCommit() == target.Release.GetCommit() && r.GetSettingsOnly() == target.SettingsOnly
-	switch {
-	case r == nil:
-		return "it has had no rollout"
-	case !together:
-		return "its newest rollout, " + r.Id + ", was not shipped together with the target"
-	case r.Withdrawal != nil || r.Ending.GetOutcome() == api.Outcome_OUTCOME_ROLLED_BACK:
-		return "rollout " + r.Id + " has been rolled back already"
-	case changesNothing(r):
-		return "rollout " + r.Id + " changed nothing"
-	}
-	return ""
 }
 
 // addData adds to a service's status whom it is data for, or which data it reads.

@@ -68,13 +68,15 @@ func (a *app) awaitHotfix(ctx context.Context, order *api.HotfixRequest) (*api.R
 	defer view.close()
 	view.line("Waiting for a builder to build %s.", order.Ref)
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); pause = hotfixPoll {
-		service := a.fetchService(ctx, order.Service)
+		service, err := a.pollService(ctx, order.Service)
 		switch i := slices.IndexFunc(service.GetHotfixes(), func(h *api.Hotfix) bool { return h.Id == fleet.HotfixID(order.Key) }); {
+		case err != nil:
+			return nil, err
 		case service == nil:
 		case i < 0:
 			return nil, &exitError{ExitUnknown, fmt.Errorf("this hotfix is no longer on record: see `fleetwave history %s`", order.Service)}
 		case service.Hotfixes[i].Failure != "":
-			return nil, fmt.Errorf("the hotfix has not shipped: %s", printable(service.Hotfixes[i].Failure))
+			return nil, &exitError{ExitRolledBack, fmt.Errorf("the hotfix has not shipped: %s", printable(service.Hotfixes[i].Failure))}
 		case service.Hotfixes[i].Rollout != "":
 			h := service.Hotfixes[i]
 			rollout, err := a.findRollout(ctx, h.Rollout)

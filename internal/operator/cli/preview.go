@@ -20,54 +20,17 @@ func (a *app) previewRollback(ctx context.Context, request *api.RollbackRequest)
 	if err != nil {
 		return refusedError(err)
 	}
+	a.preparations++ // Its request has a key, like an order's.
 	return a.show(preview, func() {
-		for i, change := range preview.Services {
-			a.printf("%s\n", previewTable(change, i > 0))
+		for _, change := range preview.Services {
+			t := newTable()
+			for _, line := range change.Lines {
+				t.add(line.Label, line.Text)
+			}
+			a.printf("%s\n", t)
 		}
 		a.printf("Nothing has changed, since this was a dry run.")
 	})
-}
-
-func previewTable(change *api.RollbackPreview_Service, follows bool) *table {
-	t := newTable()
-	if follows {
-		t.add("Service", change.Service+", which comes after it and goes back first")
-	} else {
-		t.add("Service", change.Service)
-	}
-	if change.EndsRollout != "" {
-		t.add("Ends", "rollout "+change.EndsRollout)
-	}
-	if change.FromBuild != change.ToBuild {
-		t.add("From", describeRelease(&api.Release{Build: change.FromBuild, Commit: change.FromCommit}))
-	}
-	if change.StaysBecause != "" {
-		t.add("Stays", change.StaysBecause)
-	} else if change.ToBuild != "" {
-		t.add("To", describeRelease(&api.Release{Build: change.ToBuild, Commit: change.ToCommit}))
-	}
-	label := "Loses"
-	if older := int(change.CommitCount) - len(change.Commits); older > 0 {
-		t.addf(label, "%s, and", count(older, "older commit"))
-		label = ""
-	}
-	for _, c := range change.Commits {
-		t.addf(label, "%s %s", short(c.Id), c.Subject)
-		label = ""
-	}
-	if change.Hotfix != "" {
-		t.add(label, "the hotfix "+change.Hotfix)
-	}
-	if len(change.Settings) > 0 {
-		t.add("Settings", "these go back too: "+strings.Join(change.Settings, ", "))
-	}
-	if len(change.BarredBuilds) > 0 {
-		t.add("Bars", fleet.ShortIDs(change.BarredBuilds))
-	}
-	if change.Freezes {
-		t.addf("Freezes", "until `fleetwave thaw %s`", change.Service)
-	}
-	return t
 }
 
 // noteFollowers says which later services a rollback is about to take with it. No rollback waits long for that.

@@ -262,6 +262,19 @@ func (a *app) fetchService(ctx context.Context, service string) (found *api.GetS
 	return found
 }
 
+// pollService is fetchService for a command that waits for what its order has begun. It returns neither a state nor an error during an
+// outage, which that outlives.
+func (a *app) pollService(ctx context.Context, service string) (*api.GetServiceResponse, error) {
+	found, err := a.client.GetService(ctx, &api.GetServiceRequest{Service: service})
+	switch {
+	case err == nil || ctx.Err() != nil || connect.CodeOf(err) == connect.CodeUnavailable:
+		return found, nil
+	case connect.CodeOf(err) == connect.CodeNotFound:
+		return nil, afterOrder(err, "the order was carried out, and the service has gone since")
+	}
+	return nil, afterOrder(err, "the order was carried out, but cannot be followed any further")
+}
+
 // outcomeTimeout is long enough for an election, which may come just after an order.
 const outcomeTimeout = 20 * time.Second
 

@@ -75,19 +75,21 @@ func (a *app) followTryout(ctx context.Context, service, id string) error {
 	if err := a.show(t, func() { a.printf("Tryout %s of %s", t.Id, printable(fleet.DescribeTryout(t))) }); err != nil || t.State == api.Tryout_STATE_PASSED {
 		return err
 	}
-	return fmt.Errorf("the tryout has %s", fleet.TryoutState(t))
+	return &exitError{ExitRolledBack, fmt.Errorf("the tryout has %s", fleet.TryoutState(t))}
 }
 
 func (a *app) awaitTryout(ctx context.Context, service, id string) (*api.Tryout, error) {
 	view, shown := a.newProgress(), ""
 	defer view.close()
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); pause = tryoutPoll {
-		described := a.fetchService(ctx, service)
+		described, err := a.pollService(ctx, service)
 		i := slices.IndexFunc(described.GetTryouts(), func(t *api.Tryout) bool { return t.Id == id })
 		switch {
+		case err != nil:
+			return nil, err
 		case described == nil:
 		case i < 0:
-			return nil, fmt.Errorf("tryout %s is no longer on record", id)
+			return nil, &exitError{ExitUnknown, fmt.Errorf("tryout %s is no longer on record", id)}
 		case fleet.TryoutHasEnded(described.Tryouts[i]):
 			return described.Tryouts[i], nil
 		case fleet.DescribeTryout(described.Tryouts[i]) != shown:

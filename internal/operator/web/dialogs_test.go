@@ -38,10 +38,12 @@ func (s shop) reads(selector, button string, texts ...string) {
 	s.t.Helper()
 	for _, text := range texts {
 		s.awaitTrue(fmt.Sprintf(`(button => {
-			if (!button) return false;
-			button.click();
-			const said = document.querySelector('#confirm').innerText;
-			document.querySelector('#confirm').close();
+			const dialog = document.querySelector('#confirm');
+			if (!dialog.open && !button) return false;
+			if (!dialog.open) button.click();
+			if (dialog.querySelector('[aria-busy=true]')) return false;
+			const said = dialog.innerText;
+			dialog.close();
 			return said.includes(%q);
 		})([...document.querySelectorAll(%q)].find(e => !e.disabled && e.innerText.includes(%q)))`, text, selector, button))
 	}
@@ -57,7 +59,7 @@ func TestRollbacksAndBarsAreShownAsTheyHappen(t *testing.T) {
 
 	t.Log("hosts that take turns back are not said to go at once, or shown as switching while they wait")
 	s.applyRollout("waves: [100], bake: 0s, max_unavailable: 1", "")
-	s.reads("#rollback", "Roll back", "All 3 hosts go back to "+b, "at most 1 at a time")
+	s.reads("#rollback", "Roll back", "To\nbuild "+b, "3 hosts will go back, at most 1 at a time")
 	wait := s.write("wait", "")
 	s.clicks("#rollback", "Roll back")
 	s.types("first reason", kb.Enter)
@@ -136,7 +138,7 @@ func TestARollbackInALaterStageNamesAllThatGoesWithIt(t *testing.T) {
 	newer := evaluate[string](s.browser, `document.querySelector('#stages li code').innerText`)
 
 	const inProduction = "#stages li:last-child button"
-	s.reads(inProduction, "Roll back", "bars what came after it: build "+newer, "All 2 hosts of staging and production, and the canary, go back")
+	s.reads(inProduction, "Roll back", newer, "Bars", "2 hosts of staging and production and 1 canary will go back")
 	s.clicks(inProduction, "Roll back")
 	s.types("it is bad", kb.Enter)
 	s.serves("a")

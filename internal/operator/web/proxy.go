@@ -46,6 +46,8 @@ func mountCalls(mux *http.ServeMux) {
 	mux.Handle("POST /api/Freeze", order((*client.Client).Freeze))
 	mux.Handle("POST /api/HandOver", order((*client.Client).HandOver))
 	mux.Handle("POST /api/LiftBar", order((*client.Client).LiftBar))
+	mux.Handle("POST /api/PreviewRollback", preview((*client.Client).PreviewRollback))
+	mux.Handle("POST /api/PreviewSteer", preview((*client.Client).PreviewSteer))
 	mux.Handle("POST /api/Restart", order((*client.Client).Restart))
 	mux.Handle("POST /api/Rollback", order((*client.Client).Rollback))
 	mux.Handle("POST /api/Steer", order((*client.Client).Steer))
@@ -151,6 +153,16 @@ func order[T any, Request interface {
 		result := newAnswer(method(caller.client, r.Context(), request))
 		caller.audience.forgetAnswers()
 		result.send(w, caller)
+	}
+}
+
+// preview serves a call that says what an order would do. That depends on who gives it, so it is made with the caller's own identity.
+func preview[T any, Request message[T]](method func(*client.Client, context.Context, Request) (*api.RollbackPreview, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		caller, request := sessionOf(r.Context()), Request(new(T))
+		if _, ok := decode(w, r, request); ok {
+			newAnswer(method(caller.client, r.Context(), request)).send(w, caller)
+		}
 	}
 }
 

@@ -127,7 +127,7 @@ func TestARollbackIsNotShownAsDoneWhileHostsServeTheBadBuild(t *testing.T) {
 	s.sees("#about", "Runs build", bad[:8])
 	wait := s.write("wait", "")
 	s.clicks("#rollback", "Roll back")
-	s.sees("#confirm", "A service with a source then stays frozen")
+	s.sees("#confirm", "Freezes", "until fleetwave thaw shop")
 	s.types("wrong `prices`", kb.Enter)
 	s.sees("#about", "Returning to build")
 	s.sees("#main", "Rolling back", "still serves on 3 hosts", "is frozen")
@@ -222,7 +222,8 @@ func TestADialogDoesWhatItSaysAndNothingToANewerBuild(t *testing.T) {
 	s.awaitTrue(noDialog)
 
 	s.clicks("#rollback", "Roll back")
-	s.sees("#confirm", "This ends the running rollout", "One that is shipped by hand is not frozen")
+	s.sees("#confirm", "This ends the running rollout", "3 hosts will go back")
+	s.awaitTrue(`!document.querySelector('#confirm').innerText.includes('Freezes')`)
 	s.types("no fix", kb.Enter)
 	s.sees("#verdict", "Rolled back by an operator")
 	s.serves("b")

@@ -48,6 +48,9 @@ export const table = (heads, rows) => h('div.scroll', {tabindex: 0},
   h('table', h('thead', h('tr', heads.map(head => h('th', head)))),
     h('tbody', rows.map(cells => h('tr', cells.map(cell => h('td', cell)))))));
 
+// withCode sets what a text has between backquotes as code.
+export const withCode = text => text.split(/`([^`]*)`/).map((part, i) => i % 2 ? h('code', part) : part);
+
 export const badge = ([tone, text]) => h('span.badge.' + tone, text);
 
 // bar is a stacked bar of [class, amount] pairs.

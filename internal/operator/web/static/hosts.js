@@ -11,7 +11,7 @@ function hostState(host, s) {
   if (!host.present) return ['idle', 'Silent'];
   if (s?.overdueFrom) return ['bad', 'Late for a rollback'];
   if (!s?.goalBuild) return ['idle', 'Nothing to run'];
-  if (s.healthy && s.servingBuild === s.goalBuild) return ['good', 'Healthy'];
+  if (s.healthy && s.servingBuild === s.goalBuild) return ['good', s.inTryout ? 'Healthy, in a tryout' : s.pinned ? 'Healthy, pinned' : 'Healthy'];
   return s.trouble ? ['bad', 'In trouble'] : ['busy', 'On its way'];
 }
 

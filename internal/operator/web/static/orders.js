@@ -1,9 +1,9 @@
 // The orders that a person can give, their buttons, and the dialog that asks for a reason.
 
 import {call} from './api.js';
-import {$, h, show} from './dom.js';
-import {count, short} from './format.js';
-import {inLastWave} from './rollouts.js';
+import {$, h, show, withCode} from './dom.js';
+import {short} from './format.js';
+import {inLastWave, newSecrets, runsOnce} from './rollouts.js';
 
 const build = id => h('code', short(id));
 const steer = action => r => ({rollout: r.id, action});
@@ -20,25 +20,13 @@ function afterUndoing({release, previous}) {
   return previous.build === release.build && previous.id !== release.id ? `the earlier settings of ${brief(previous)}` : brief(previous);
 }
 
-const amount = ({hosts, percent}) => hosts || `${percent}%`;
-
-// pace says how many hosts go back at a time.
-function pace({maxUnavailable: total, maxUnavailablePerRack: perRack}) {
-  const bounds = [total && `${amount(total)} at a time`, perRack && `${amount(perRack)} at a time in each rack`].filter(Boolean);
-  return bounds.length ? `, at most ${bounds.join(' and ')}. That can take until the rollback's deadline.` : ' at once, with no waves.';
-}
-
-const whoGoesBack = ({hostCount, stages, canaries}) => `All ${count(hostCount, 'host')}` + (stages.length ? ` of ${stages.join(' and ')}` : '') +
-  (canaries ? `, and ${canaries === 1 ? 'the canary' : `the ${canaries} canaries`},` : '');
-
-const freezes = ' The service stays frozen until someone thaws it.';
-
 // Each order is about a subject, which has a service, a host or a controller. Its role is deploy unless it says otherwise. If it changes what
 // hosts run, its outcome completes its label. Its request names the state that the page showed, and is refused in any other.
+// An order that undoes something has a preview: the call with which the controllers say all that it would do. The page words none of that.
 const orders = {
   pause: {
     label: 'Pause', method: 'Steer', request: steer('ACTION_PAUSE'),
-    explain: r => [[inLastWave(r)
+    explain: r => runsOnce(r) ? ['The run is not counted as done until it is resumed. One that has begun goes on, and its deadline still runs.'] : [[inLastWave(r)
       ? ['Every host has been told to run build ', build(r.release.build), ', and keeps it. The rollout cannot succeed until it is resumed.']
       : ['No further wave opens for build ', build(r.release.build), '.'], ' The rollout\'s deadline still runs.']],
   },
@@ -52,9 +40,11 @@ const orders = {
     explain: r => [['This cuts the present bake of build ', build(r.release.build), ' short, and opens the next wave.']],
   },
   abort: {
-    label: 'Abort', method: 'Steer', request: steer('ACTION_ABORT'), dangerous: true, outcome: r => `and return to ${afterUndoing(r)}`,
-    hint: 'Ends the rollout. The build may be shipped again.',
-    explain: r => [['This rolls build ', build(r.release.build), ' back without barring it, so it can be shipped again.', r.chosenBecause && freezes]],
+    label: 'Abort', method: 'Steer', preview: 'PreviewSteer', request: steer('ACTION_ABORT'), dangerous: true,
+    outcome: r => runsOnce(r) ? 'the run' : newSecrets(r) ? `the rollout of ${newSecrets(r)}` : `and return to ${afterUndoing(r)}`,
+    hint: 'Ends the rollout, and bars no build.',
+    explain: r => [newSecrets(r) ? `This ends the rollout of ${newSecrets(r)}. Hosts keep their build.`
+      : [`This ends the ${runsOnce(r) ? 'run' : 'rollout'} of build `, build(r.release.build), ', and does not bar it.']],
   },
   restart: {
     label: 'Restart', method: 'Restart', request: ({service}) => ({service}),
@@ -66,21 +56,15 @@ const orders = {
     explain: () => ['No further host restarts. Those that have done so keep their new programs.'],
   },
   rollback: {
-    label: 'Roll back', method: 'Rollback', dangerous: true, outcome: r => `to ${afterUndoing(r)}`,
+    label: 'Roll back', method: 'Rollback', preview: 'PreviewRollback', dangerous: true, outcome: r => `to ${afterUndoing(r)}`,
     hint: 'Takes the release off every host, and bars a new build from running again.',
     request: r => ({service: r.service, rollout: r.id, stage: r.stage}),
     explain: r => [
       [r.ending ? 'This withdraws build ' : 'This ends the running rollout of build ', build(r.release.build),
-        r.settingsOnly || r.release.build === r.previous?.build ? ' with its new settings.' : ', and bars it from running again.',
-        r.laterBuilds.length > 0 && [' It also takes back and bars what came after it: ', r.laterBuilds.map((id, i) => [i ? ', build ' : 'build ', build(id)]), '.']],
-      [r.previous
-        ? [`${whoGoesBack(r)} go back to `, build(r.previous.build),
-          r.previous.settingsRevision !== r.release.settingsRevision && ' with the earlier settings and the newest secrets', pace(r.policy)]
-        : h('b', 'There is no earlier build, so the hosts will run nothing.'),
-      r.stage && ' So does any other stage that gets this release, or a later one, meanwhile.',
-      !r.ending && (r.previous ? ' If the rollout succeeds first, it is withdrawn.' : ' If the rollout succeeds first, this order is refused.'),
-      r.followers && h('b', ` What was built on its commits goes back first, in the services after it: ${r.followers}.`),
-      ' A service with a source then stays frozen until someone thaws it. One that is shipped by hand is not frozen.'],
+        r.settingsOnly || r.release.build === r.previous?.build ? ' with its new settings.' : '.',
+        !r.previous && h('b', ' There is no earlier build, so the hosts will run nothing.'),
+        r.stage && ' It leaves any other stage that gets this release, or a later one, meanwhile.',
+        !r.ending && (r.previous ? ' If the rollout succeeds first, it is withdrawn.' : ' If the rollout succeeds first, this order is refused.')],
     ],
   },
   approve: {
@@ -181,13 +165,34 @@ export function askForReason(button) {
   $('really').className = order.dangerous ? 'danger solid' : 'solid';
   $('reason').value = '';
   showOrders();
+  showPreview(pending, order.preview);
   $('confirm').showModal();
 }
 
+// showPreview holds no order up, since a rollback must not wait for controllers that are slow to answer a question.
+async function showPreview(order, method) {
+  const place = $('confirm-preview');
+  place.ariaBusy = Boolean(method);
+  show(place, method && h('p.quiet', 'Asking the controllers what this would do…'));
+  if (!method) return;
+  const {services, code, message} = await call(method, {...order.request, key: undefined}).catch(error => error);
+  if (order !== pending) return;
+  place.ariaBusy = false;
+  if (!services && refusals.includes(code) && !order.sent) {
+    Object.assign(order, {error: message, wouldBeRefused: true});
+    show(place);
+    return showOrders();
+  }
+  show(place, services?.map(({lines}) => h('dl', lines.map(({label, text}) => [h('dt', label), h('dd', withCode(text))])))
+    ?? h('p', h('b', 'It is not known what else this would change'), `: ${message}.`));
+}
+
+const refusals = ['failed_precondition', 'invalid_argument', 'not_found', 'permission_denied'];
+
 export async function giveOrder() {
   const order = pending;
-  if (order.underWay) return;
-  Object.assign(order, {underWay: true, error: null});
+  if (order.underWay || order.wouldBeRefused) return;
+  Object.assign(order, {sent: true, underWay: true, error: null});
   showOrders();
   try {
     await call(order.method, {...order.request, reason: $('reason').value});
@@ -229,7 +234,7 @@ function showOrders() {
     !order.underWay && h('button', {'data-action': 'dismiss', 'data-key': order.request.key}, 'Dismiss'))));
   if (!pending) return;
   const sent = pending.underWay || pending.inDoubt;
-  $('really').disabled = Boolean(pending.underWay);
+  $('really').disabled = Boolean(pending.underWay || pending.wouldBeRefused);
   show($('cancel'), sent ? 'Close' : 'Cancel');
   show($('confirm-error'), fate(pending), pending.inDoubt && !pending.underWay && ' Trying again is safe.');
 }

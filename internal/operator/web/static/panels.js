@@ -39,7 +39,7 @@ function selectorsFor(query) {
 async function find(query, services) {
   const isHex = /^[0-9a-f]{1,64}$/i.test(query), tooShort = isHex && query.length < minHashLength;
   const answers = await Promise.allSettled([
-    isHex && !tooShort && call('GetCommit', {commit: query.toLowerCase()}),
+    isHex && !tooShort && call('GetCommit', {commit: query.toLowerCase(), orHotfix: true}),
     ...selectorsFor(query).map(labels => call('ListHosts', {selector: {labels}, limit: maxHosts})),
   ]);
   const [commit, ...hosts] = answers.map(answer => answer.value);
@@ -70,7 +70,7 @@ const programLog = async ({service, host}) =>
   h('section', h('h2', `${service} on ${host}`, h('small', 'the end of its output, kept up to date')), logView(await readLog({service, host})));
 
 async function commitWithLog({service, commit}) {
-  const found = await call('GetCommit', {service, commit});
+  const found = await call('GetCommit', {service, commit, orHotfix: true});
   // The log comes from a store, and the commit is worth showing while none answers.
   const reading = readLog({service: found.service, commit: found.commit.id}).catch(error => sentence(error.message));
   const [log, hosts] = await Promise.all([reading, hostsNamedIn(found)]);
@@ -96,7 +96,7 @@ function commitFound(found, moreLinks) {
     ['Start-up', 'start', 'starting'], ['Bake', 'bake', 'healthy']]
     .map(([name, field, colour]) => ({name, colour, ms: +found[field + 'Ms']}));
   return h('section', h('h2', 'Commit ', h('code', short(commit.id)), stageBadge(found.stage)),
-    h('p', h('b', commit.subject), h('br'), h('span.quiet', `${commit.author}, in ${service}`)),
+    h('p', h('b', commit.subject), h('br'), h('span.quiet', commit.author ? `${commit.author}, in ${service}` : `In ${service}`)),
     h('p.lines', sentence(found.explanation), found.hostCount > 0 && !found.runsOnce && h('span.quiet',
       ` (live on ${number(found.liveHosts - found.liveCanaryHosts)} of ${count(found.hostCount - found.canaryHosts, 'host')}`,
       found.unknownHosts > 0 && `, and perhaps on ${number(found.unknownHosts)} more`, ')')),
@@ -108,7 +108,7 @@ function commitFound(found, moreLinks) {
     canary && h('p.lines', `Canary run on group ${canary.group} `, badge(canaryResults[canary.result]), ' ',
       !found.explanation.includes(canary.reason) && sentence(canary.reason)),
     found.stages.length > 0 && h('p.links', found.stages.map(s => h('span', {title: s.waitingFor}, `${s.name} `, stageBadge(s.state)))),
-    !['reverted', 'dropped', 'ignored'].includes(found.stage) && [
+    !['reverted', 'dropped', 'ignored', 'tried', 'hotfix'].includes(found.stage) && [
       bar(times.map(t => [t.colour, t.ms]), times.reduce((sum, t) => sum + t.ms, 0)),
       h('div.figures', times.map(t => h('div', h('b', duration(t.ms)), h('span', h('i.swatch.' + t.colour), t.name))))],
     h('p.links', found.rollout && h('a', {href: link({service, rollout: found.rollout})}, 'Its rollout'), moreLinks));

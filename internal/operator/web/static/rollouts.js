@@ -4,10 +4,16 @@ export const succeeded = r => r.ending?.outcome === 'OUTCOME_SUCCEEDED';
 // A restart brings no release, so no rollback is about it.
 export const isRestart = r => Boolean(r?.release?.restartOf);
 
+export const runsOnce = r => Boolean(r.release?.run?.once);
+
+// Nothing is rolled back after a single run.
+const runEndings = {CAUSE_RUN_FAILED: 'Failed', CAUSE_RUN_UNKNOWN: 'Outcome unknown'};
+
 export function rolloutState(r) {
   if (!r) return ['idle', 'No build'];
   if (r.withdrawal) return ['bad', 'Withdrawn'];
   if (r.ending && isRestart(r)) return succeeded(r) ? ['good', 'Restarted'] : ['bad', 'Restart stopped'];
+  if (r.ending && runsOnce(r) && !succeeded(r)) return ['bad', runEndings[r.ending.cause] ?? 'Stopped'];
   if (r.ending) return succeeded(r) ? ['good', 'Succeeded'] : ['bad', 'Rolled back'];
   if (r.pausedBy) return ['warn', 'Paused'];
   return ['busy', r.waves.length ? `Wave ${r.waves.length} of ${r.policy.wavesPercent.length}` : 'Fetching'];
@@ -25,11 +31,29 @@ const withoutVersions = run => JSON.stringify(run, (_, value) => value?.name && 
 export const onlyRotates = ({release, previous}) => release.build === previous?.build && release.id !== previous.id && !release.restartOf &&
   Boolean(release.run) && withoutVersions(release.run) === withoutVersions(previous.run);
 
+// versionsIn maps the names of a run section's secrets to their versions.
+function versionsIn(run) {
+  const versions = {};
+  JSON.stringify(run, (_, value) => value?.name && value.version ? versions[value.name] = value.version : value);
+  return versions;
+}
+
+// newSecrets names what a rollout brings if that is only new versions of secrets, and is otherwise false.
+export function newSecrets(r) {
+  if (!onlyRotates(r)) return false;
+  const before = versionsIn(r.previous.run);
+  return Object.entries(versionsIn(r.release.run)).filter(([name, version]) => version !== before[name])
+    .map(([name, version]) => `version ${version} of the secret ${name}`).join(' and ');
+}
+
+// A rollback of data leaves its readers as they are, so it passes over a rollout that changed nothing else.
+const onlyChangesReaders = ({release, previous}) => release.run?.readers?.length > 0 && release.build === previous?.build && release.id !== previous.id;
+
 // undoable is the rollout that a rollback would undo, if any: the running one, or else the success that is in force.
 // A running rollout that only repeats that success is undone with it.
 const repeats = r => r.release.id && r.release.id === r.previous?.id;
-export const undoable = (status, history) => [status.rollout, ...history].find(r => r && !r.withdrawal && !isRestart(r) &&
-  (r.ending ? succeeded(r) && !onlyRotates(r) && r.release.build === status.stableBuild : r === status.rollout && !repeats(r)));
+export const undoable = (status, history) => [status.rollout, ...history].find(r => r && !r.withdrawal && !isRestart(r) && !onlyRotates(r) && !onlyChangesReaders(r) &&
+  (r.ending ? succeeded(r) && r.release.build === status.stableBuild : r === status.rollout && !repeats(r)));
 
 // toUndo returns a rollout with the release that undoing it leads back to as its previous one. It is null if the history
 // shows none. A release that succeeded twice in a row, as after a revert, is undone as a whole.
@@ -37,21 +61,6 @@ export function toUndo(rollout, history) {
   let first = rollout;
   while (first?.ending && repeats(first)) first = history.find(r => r.id === first.previous.rollout && r !== first);
   return rollout && (first?.previous || !rollout.ending) ? {...rollout, previous: first.previous} : null;
-}
-
-// reachOfRollback adds to a rollout what else its rollback touches: the later builds that are barred with it, the stages and hosts
-// that go back, and the policy under which they do.
-export function reachOfRollback(r, status, {history, policy}) {
-  const standing = [status.rollout, ...history].filter(other => other && !other.withdrawal && !isRestart(other) && (!other.ending || succeeded(other)));
-  const buildsOf = isOne => standing.map(other => other.release).filter(isOne).map(release => release.build);
-  const earlier = buildsOf(release => +release.sequence <= +r.release.sequence);
-  const laterBuilds = [...new Set(buildsOf(release => +release.sequence > +r.release.sequence))].filter(build => !earlier.includes(build));
-  const hasIt = stage => standing.some(other => other.stage === stage.name && +other.release.sequence >= +r.release.sequence);
-  const stages = status.stages.filter(hasIt);
-  return {
-    ...r, laterBuilds, stages: stages.map(stage => stage.name), policy: policy ?? r.policy, canaries: status.canaries?.hosts ?? 0,
-    hostCount: stages.length > 1 ? stages.reduce((sum, stage) => sum + stage.hosts, 0) : r.hostCount,
-  };
 }
 
 // lastUndone returns a success that was withdrawn after a rollout had ended or been withdrawn, or else that rollout.

@@ -9,7 +9,7 @@ import {orderButton} from './orders.js';
 import {builtCommit, commitLink, link, over} from './place.js';
 import {affecting, holdsUp, problemList, serviceState} from './problems.js';
 import {reportLink} from './report.js';
-import {causes, changesNothing, inEarlyBake, isRestart, lastUndone, onlyRotates, reachOfRollback, rolloutState, succeeded, toUndo, undoable} from './rollouts.js';
+import {causes, changesNothing, inEarlyBake, isRestart, lastUndone, newSecrets, onlyRotates, rolloutState, runsOnce, succeeded, toUndo, undoable} from './rollouts.js';
 import {figuresTable, withoutFigures} from './traffic.js';
 
 export function servicePage({status, problems, rollout, detail, shipped, now}) {
@@ -44,26 +44,24 @@ function missingDetail({unread, overdue, error}) {
 
 // runs is the verb for a rollout that has ended. A page about the past has none.
 const about = (r, runs) => [
-  runs ? r.ending ? `${runs} build ` : isRestart(r) ? 'Restarting build ' : 'Rolling out build ' : 'Build ', h('code', short(r.release.build)), r.stage && ` in ${r.stage}`,
+  runs ? r.ending ? `${runs} build ` : isRestart(r) ? 'Restarting build '
+    : newSecrets(r) ? `Rolling out ${newSecrets(r)}, on build ` : 'Rolling out build ' : 'Build ', h('code', short(r.release.build)), r.stage && ` in ${r.stage}`,
   ` · ${bytes(r.release.sizeBytes)}`, r.release.commit && [' · commit ', builtCommit(r.release)], ` · ordered by ${r.orderedBy}`,
   r.previous && !isRestart(r) && [' · ', differenceLink(r, 'What changed')]];
 
 const differenceLink = (r, label) => h('a', {href: over({from: r.previous.rollout, to: r.id})}, label);
 
-function rollbackOf(rollout, status, detail) {
-  const undone = toUndo(rollout, detail.history);
-  return undone && {...reachOfRollback(undone, status, detail), followers: status.followers};
-}
+const hasRestartablePrograms = ({service, runsOnce, readers}) => service !== 'fleetwave-agent' && !runsOnce && readers.length === 0;
 
 // The buttons keep their order as rollouts come and go.
 function buttons(status, detail) {
   const r = status.rollout, running = r && !r.ending && r, target = undoable(status, detail.history);
   return h('div.buttons', {id: 'orders'},
     orderButton('pause', !r?.pausedBy && running), orderButton('promote', running && !r.pausedBy && inEarlyBake(r) && r), orderButton(isRestart(running) ? 'abortRestart' : 'abort', running),
-    orderButton('restart', status.stableBuild && !running && !status.restart && status.service !== 'fleetwave-agent' && {service: status.service}),
-    orderButton('freeze', !status.frozenBecause && {service: status.service}),
+    orderButton('restart', status.stableBuild && !running && !status.restart && hasRestartablePrograms(status) && {service: status.service}),
+    orderButton('freeze', (!status.frozenBecause || status.fleetFreezes.length > 0) && {service: status.service}),
     // Just after a rollback, another would take out a build that has done nothing wrong. It gets neither a colour nor a key.
-    orderButton('rollback', rollbackOf(target, status, detail), target && target !== r && !onlyRotates(r) && !isRestart(r) ? {quiet: true} : {id: 'rollback'}));
+    orderButton('rollback', !status.runsOnce && toUndo(target, detail.history), target && target !== r && !onlyRotates(r) && !isRestart(r) ? {quiet: true} : {id: 'rollback'}));
 }
 
 const trafficTones = {good: 'good', bad: 'bad', undecided: 'idle'};
@@ -98,11 +96,11 @@ function liveNotes(status, problems, now) {
 function verdict(r, latest, live) {
   const {ending, withdrawal} = r;
   if (!ending) return null;
-  const what = isRestart(r) ? rolloutState(r)[1] : withdrawal ? `Withdrawn by ${withdrawal.orderedBy}` : !succeeded(r) ? `Rolled back ${causes[ending.cause] ?? ''}`
+  const what = isRestart(r) || runsOnce(r) ? rolloutState(r)[1] : withdrawal ? `Withdrawn by ${withdrawal.orderedBy}` : !succeeded(r) ? `Rolled back ${causes[ending.cause] ?? ''}`
     : changesNothing(r) ? 'Succeeded, and changed nothing' : 'Succeeded';
   const tone = live ? 'idle' : succeeded(r) && !withdrawal ? 'good' : 'bad';
   return h('div.note.' + tone, {id: 'verdict'},
-    h('span', live && [r === latest ? 'The last rollout, of build ' : 'The last rollback, of build ', h('code', short(r.release.build)), ': '], h('b', what),
+    h('span', live && [r === latest ? 'The last rollout, of ' : 'The last rollback, of ', newSecrets(r) || ['build ', h('code', short(r.release.build))], ': '], h('b', what),
       h('span.why', sentence(withdrawal?.reason ?? withoutFigures(ending.reason)))),
     h('small', withdrawal ? `at ${clock(withdrawal.committed)}` : `at ${clock(ending.ended)}, after ${duration(elapsed(r.accepted, ending.ended))}`));
 }
@@ -119,16 +117,20 @@ const singleRunCard = ({singleRun: run, health}) => h('section.card', {id: 'sing
 function progressCard(status) {
   if (status.runsOnce) return singleRunCard(status);
   const parts = split(status.counts), hosts = status.counts?.hosts ?? 0;
+  const pinned = status.pins.reduce((sum, pin) => sum + pin.hosts, 0);
+  const inTryouts = status.tryouts.filter(tryout => tryout.state === 'STATE_RUNNING').reduce((sum, tryout) => sum + tryout.hosts.length, 0);
   if (!status.build) return h('section.card', `${count(hosts, 'host')}, and no build yet. Merge a commit, or run `,
     h('code', 'fleetwave ship'), '.');
   return h('section.card.progress', {id: 'progress'},
     h('div.figures',
       h('div.total', h('b', percent(status.counts.healthy, hosts)), h('span', `of ${count(hosts, 'host')} healthy on `,
         status.stages.length > 0 && status.rollout?.ending ? 'the builds of their stages'
+          : status.rollout && !status.rollout.ending && newSecrets(status.rollout) ? newSecrets(status.rollout)
           : [h('code', short(status.build)), status.build !== status.rollout?.release.build && ', the last good build'],
         status.excluded && `; ${number(status.excluded.count)} more excluded`,
         status.drained && `; ${number(status.drained.count)} more drained`,
-        status.awaitingDrain && `; ${number(status.awaitingDrain.count)} draining`)),
+        status.awaitingDrain && `; ${number(status.awaitingDrain.count)} draining`,
+        pinned > 0 && `; ${number(pinned)} pinned`, inTryouts > 0 && `; ${number(inTryouts)} in a tryout`)),
       parts.map(([phase, n]) =>
         h(n ? 'div' : 'div.none', h('b', number(n)), h('span', h('i.swatch.' + phase), phases[phase])))),
     bar(parts, hosts));
@@ -153,7 +155,7 @@ function timelineCard(r, build, now) {
       step('healthy', name, wave.reached, r.waves[i + 1]?.opened ?? decided);
     }
   });
-  if (r.ending && !succeeded(r)) step('failing', isRestart(r) ? 'Stop the restart' : 'Order the rollback', decided, r.ending.ended);
+  if (r.ending && !succeeded(r)) step('failing', isRestart(r) ? 'Stop the restart' : runsOnce(r) ? 'End the run' : 'Order the rollback', decided, r.ending.ended);
   return card('Timeline',
     `from ${clock(r.accepted)}` + (r.ending ? '' : `, deadline in ${duration(+r.accepted.fleetMs + +r.policy.deadlineMs - now.fleetMs)}`),
     h('ol.timeline', steps.map(s => s.phase
@@ -201,7 +203,7 @@ function stagesCard(status, detail, now) {
   return stages.length > 0 && card('Stages', null, h('ol.stages', {id: 'stages'}, stages.map(stage => h('li',
     h('h3', stage.name, stage.rollout && stage.rollout === rollout?.id && badge(rolloutState(rollout)), h('small', count(stage.hosts, 'host'))),
     h('div.gate', h('span', stage.stableBuild ? [health?.returning ? 'Is to run ' : 'Runs ', release(stable(stage))] : 'Runs nothing yet'),
-      !stage.rollout && inForce(stage) && orderButton('rollback', rollbackOf(inForce(stage), status, detail), {quiet: true})),
+      !stage.rollout && inForce(stage) && orderButton('rollback', toUndo(inForce(stage), history), {quiet: true})),
     stage.waiting.length > 0 && h('div.scroll', h('p.quiet', 'At its gate'), stage.waiting.map(gate => atGate(stage, gate)))))));
 }
 
@@ -225,20 +227,20 @@ const tryoutBadges = {
 };
 
 const tryoutsCard = (service, tryouts) => tryouts.length > 0 && h('div', {id: 'tryouts'}, card('Tryouts', 'Unmerged code on a few hosts',
-  table(['Ref', 'Hosts', 'State', ''], tryouts.map(tryout => [
-    [tryout.ref, h('span.why.quiet', `${short(tryout.commit)} by ${tryout.by}`)],
-    h('span.clipped', tryout.hosts.join(', ')),
-    [badge(tryoutBadges[tryout.state]), h('span.why.quiet.clipped', tryout.outcome || tryout.waitingFor && `Waiting for ${tryout.waitingFor}`)],
-    !tryout.outcome && orderButton('endTryout', {service, tryout: tryout.id})]))));
+  tryouts.map(tryout => h('div.entry',
+    h('p', h('b', tryout.ref), ' ', badge(tryoutBadges[tryout.state]), ' ', h('span.quiet', `${short(tryout.commit)} by ${tryout.by}`)),
+    tryout.hosts.length > 0 && h('p', `On ${tryout.hosts.join(', ')}`),
+    h('p.quiet.lines', tryout.outcome || tryout.waitingFor && `Waiting for ${tryout.waitingFor}`),
+    !tryout.outcome && orderButton('endTryout', {service, tryout: tryout.id})))));
 
 const pinsCard = (service, pins) => pins.length > 0 && h('div', {id: 'pins'}, card('Pinned hosts', 'Rollouts neither reach nor count them',
-  table(['Hosts', 'Kept on', 'Why', ''], pins.map(pin => [
-    pin.names.join(', ') + (pin.hosts > pin.names.length ? ` and ${number(pin.hosts - pin.names.length)} more` : ''),
-    pin.build ? [h('code', short(pin.build)), h('span.why.quiet', `${number(pin.healthy)} of ${number(pin.hosts)} healthy`)]
-      : badge(['idle', 'Waits for a rollout or a canary run']),
-    h('span.clipped', `${pin.by} at ${clock(pin.since)}: ${pin.reason}`),
+  pins.map(pin => h('div.entry',
+    h('p', h('b', pin.names.join(', ') + (pin.hosts > pin.names.length ? ` and ${number(pin.hosts - pin.names.length)} more` : ''))),
+    h('p', pin.build ? ['Kept on ', h('code', short(pin.build)), h('span.quiet', ` · ${number(pin.healthy)} of ${number(pin.hosts)} healthy`)]
+      : badge(['idle', 'Waits for a rollout or a canary run'])),
+    h('p.lines', `${pin.by} at ${clock(pin.since)}: ${pin.reason}`),
     pin.leaving > 0 && pin.leaving === pin.hosts ? badge(['idle', 'Unpinned, and waiting to switch'])
-      : orderButton('unpin', {service, pin: pin.id, hosts: pin.hosts === 1 ? pin.names[0] : count(pin.hosts, 'host')})]))));
+      : orderButton('unpin', {service, pin: pin.id, hosts: pin.hosts === 1 ? pin.names[0] : count(pin.hosts, 'host')})))));
 
 const barsCard = (service, barred) => barred.length > 0 && h('div', {id: 'bars'}, card('Barred builds', null,
   table(['Build', 'Why', ''], barred.toReversed().map(({build, reason, bar}) => [
@@ -250,6 +252,6 @@ function historyCard(history, shown) {
     history.map(r => r.id === shown?.id ? shown : r).map(r => [
       h('a', {href: link({service: r.service, rollout: r.id}), 'aria-current': r === shown && 'true'}, clock(r.accepted)),
       [h('code', r.release.build.slice(0, 8)), h('span.why.quiet', r.release.commit && [commitLink(r.release.builtFrom || r.release.commit), ' '],
-        [r.stage, isRestart(r) ? 'restart' : r.settingsOnly ? 'settings' : !r.chosenBecause && `by ${r.orderedBy}`].filter(Boolean).join(', '))],
+        [r.stage, isRestart(r) ? 'restart' : newSecrets(r) ? 'secret' : r.settingsOnly ? 'settings' : !r.chosenBecause && `by ${r.orderedBy}`].filter(Boolean).join(', '))],
       r.ending && duration(elapsed(r.accepted, r.ending.ended)), badge(rolloutState(r)), r.previous && !isRestart(r) && differenceLink(r, 'Diff')])));
 }
