@@ -2489,6 +2489,8 @@ type StartRolloutRequest struct {
 	LeaveHeld bool `protobuf:"varint,5801,opt,name=leave_held,json=leaveHeld,proto3" json:"leave_held,omitempty"`
 	// Ship even though that may take a hotfix off the hosts, or calls off one that is being built.
 	ReplaceHotfix bool `protobuf:"varint,10400,opt,name=replace_hotfix,json=replaceHotfix,proto3" json:"replace_hotfix,omitempty"`
+	// For a member of a family: the id and the contents of the shipment that this is a part of. Without it, this is a shipment of its own.
+	Shipment      *Shipment `protobuf:"bytes,13800,opt,name=shipment,proto3" json:"shipment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2598,6 +2600,13 @@ func (x *StartRolloutRequest) GetReplaceHotfix() bool {
 		return x.ReplaceHotfix
 	}
 	return false
+}
+
+func (x *StartRolloutRequest) GetShipment() *Shipment {
+	if x != nil {
+		return x.Shipment
+	}
+	return nil
 }
 
 type GetRolloutRequest struct {
@@ -5541,7 +5550,10 @@ type HostService struct {
 	// Set if the host is among the status's needed_replicas: the shard that needs it, such as shard=17.
 	NeededBy string `protobuf:"bytes,10501,opt,name=needed_by,json=neededBy,proto3" json:"needed_by,omitempty"`
 	// Its program is about to be stopped, or the host is drained and it has yet to exit.
-	Stopping      bool `protobuf:"varint,10502,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	Stopping bool `protobuf:"varint,10502,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	// It does not follow the service's rollouts, since it is pinned or has a tryout.
+	Pinned        bool `protobuf:"varint,13800,opt,name=pinned,proto3" json:"pinned,omitempty"`
+	InTryout      bool `protobuf:"varint,13801,opt,name=in_tryout,json=inTryout,proto3" json:"in_tryout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5663,6 +5675,20 @@ func (x *HostService) GetNeededBy() string {
 func (x *HostService) GetStopping() bool {
 	if x != nil {
 		return x.Stopping
+	}
+	return false
+}
+
+func (x *HostService) GetPinned() bool {
+	if x != nil {
+		return x.Pinned
+	}
+	return false
+}
+
+func (x *HostService) GetInTryout() bool {
+	if x != nil {
+		return x.InTryout
 	}
 	return false
 }
@@ -9351,7 +9377,9 @@ func (x *IntroduceResponse) GetOffRecord() []byte {
 type RenewRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty to keep the present one.
-	Address       string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// For a host: its Node.bind. Absent to keep the present one.
+	Bind          *string `protobuf:"bytes,13800,opt,name=bind,proto3,oneof" json:"bind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9389,6 +9417,13 @@ func (*RenewRequest) Descriptor() ([]byte, []int) {
 func (x *RenewRequest) GetAddress() string {
 	if x != nil {
 		return x.Address
+	}
+	return ""
+}
+
+func (x *RenewRequest) GetBind() string {
+	if x != nil && x.Bind != nil {
+		return *x.Bind
 	}
 	return ""
 }
@@ -10713,7 +10748,8 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\ffleetwave.v1\x1a\n" +
-	"once.proto\x1a\vafter.proto\x1a\x11commitstate.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\fevents.proto\x1a\vfleet.proto\x1a\ftryout.proto\x1a\rfreezes.proto\x1a\freport.proto\x1a\x0fvariables.proto\x1a\rrestart.proto\"\x06\n" +
+	"once.proto\x1a\vafter.proto\x1a\x11commitstate.proto\x1a\n" +
+	"data.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\fevents.proto\x1a\vfleet.proto\x1a\ftryout.proto\x1a\rfreezes.proto\x1a\freport.proto\x1a\x0fvariables.proto\x1a\rrestart.proto\"\x06\n" +
 	"\x04Done\"\x91\x03\n" +
 	"\x13ApplyServiceRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12/\n" +
@@ -10906,7 +10942,7 @@ const file_control_proto_rawDesc = "" +
 	"\x18GetStoresToAvoidResponse\x12\x16\n" +
 	"\x06stores\x18\x01 \x03(\tR\x06stores\"'\n" +
 	"\x0fGetBuildRequest\x12\x14\n" +
-	"\x05build\x18\x01 \x01(\tR\x05build\"\xe6\x02\n" +
+	"\x05build\x18\x01 \x01(\tR\x05build\"\x9b\x03\n" +
 	"\x13StartRolloutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
@@ -10919,7 +10955,8 @@ const file_control_proto_rawDesc = "" +
 	"\x0ebegun_fleet_ms\x18\xa8- \x01(\x03R\fbegunFleetMs\x12\x1e\n" +
 	"\n" +
 	"leave_held\x18\xa9- \x01(\bR\tleaveHeld\x12&\n" +
-	"\x0ereplace_hotfix\x18\xa0Q \x01(\bR\rreplaceHotfix\"F\n" +
+	"\x0ereplace_hotfix\x18\xa0Q \x01(\bR\rreplaceHotfix\x123\n" +
+	"\bshipment\x18\xe8k \x01(\v2\x16.fleetwave.v1.ShipmentR\bshipment\"F\n" +
 	"\x11GetRolloutRequest\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\x03R\x06waitMs\"i\n" +
@@ -11182,7 +11219,7 @@ const file_control_proto_rawDesc = "" +
 	"\bservices\x18\x03 \x03(\v2\x19.fleetwave.v1.HostServiceR\bservices\x12\x1c\n" +
 	"\tprocessor\x18\x1e \x01(\tR\tprocessor\x12#\n" +
 	"\ragent_version\x18\x1f \x01(\tR\fagentVersion\x12/\n" +
-	"\x13supervisor_versions\x18  \x03(\tR\x12supervisorVersions\"\x9c\x03\n" +
+	"\x13supervisor_versions\x18  \x03(\tR\x12supervisorVersions\"\xd3\x03\n" +
 	"\vHostService\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1d\n" +
 	"\n" +
@@ -11198,7 +11235,9 @@ const file_control_proto_rawDesc = "" +
 	"\x11serves_unrecorded\x18\xd4/ \x01(\bR\x10servesUnrecorded\x12\x19\n" +
 	"\adrained\x18\x84R \x01(\bR\adrained\x12\x1c\n" +
 	"\tneeded_by\x18\x85R \x01(\tR\bneededBy\x12\x1b\n" +
-	"\bstopping\x18\x86R \x01(\bR\bstopping\"\xc9\x05\n" +
+	"\bstopping\x18\x86R \x01(\bR\bstopping\x12\x17\n" +
+	"\x06pinned\x18\xe8k \x01(\bR\x06pinned\x12\x1c\n" +
+	"\tin_tryout\x18\xe9k \x01(\bR\binTryout\"\xc9\x05\n" +
 	"\x11ChangeNodeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12>\n" +
@@ -11571,9 +11610,11 @@ const file_control_proto_rawDesc = "" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"2\n" +
 	"\x11IntroduceResponse\x12\x1d\n" +
 	"\n" +
-	"off_record\x18\x01 \x01(\fR\toffRecord\"(\n" +
+	"off_record\x18\x01 \x01(\fR\toffRecord\"K\n" +
 	"\fRenewRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xca\x01\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
+	"\x04bind\x18\xe8k \x01(\tH\x00R\x04bind\x88\x01\x01B\a\n" +
+	"\x05_bind\"\xca\x01\n" +
 	"\vCredentials\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1b\n" +
 	"\tproof_key\x18\x02 \x01(\fR\bproofKey\x121\n" +
@@ -11707,7 +11748,7 @@ const file_control_proto_rawDesc = "" +
 	"\x16BOTTLENECK_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fBOTTLENECK_DISK\x10\x01\x12\x13\n" +
 	"\x0fBOTTLENECK_LINK\x10\x02\x12\x18\n" +
-	"\x14BOTTLENECK_PROCESSOR\x10\x032\xba#\n" +
+	"\x14BOTTLENECK_PROCESSOR\x10\x032\xd3$\n" +
 	"\aControl\x12U\n" +
 	"\fApplyService\x12!.fleetwave.v1.ApplyServiceRequest\x1a\".fleetwave.v1.ApplyServiceResponse\x12?\n" +
 	"\rDeleteService\x12\x1a.fleetwave.v1.ServiceOrder\x1a\x12.fleetwave.v1.Done\x12O\n" +
@@ -11728,7 +11769,9 @@ const file_control_proto_rawDesc = "" +
 	"\fListRollouts\x12!.fleetwave.v1.ListRolloutsRequest\x1a\".fleetwave.v1.ListRolloutsResponse\x12O\n" +
 	"\n" +
 	"FindTarget\x12\x1f.fleetwave.v1.FindTargetRequest\x1a .fleetwave.v1.FindTargetResponse\x12O\n" +
-	"\x0fPreviewRollback\x12\x1d.fleetwave.v1.RollbackRequest\x1a\x1d.fleetwave.v1.RollbackPreview\x12;\n" +
+	"\x0fPreviewRollback\x12\x1d.fleetwave.v1.RollbackRequest\x1a\x1d.fleetwave.v1.RollbackPreview\x12I\n" +
+	"\fPreviewSteer\x12\x1a.fleetwave.v1.SteerRequest\x1a\x1d.fleetwave.v1.RollbackPreview\x12L\n" +
+	"\tGetFamily\x12\x1e.fleetwave.v1.GetFamilyRequest\x1a\x1f.fleetwave.v1.GetFamilyResponse\x12;\n" +
 	"\aResolve\x12\x1c.fleetwave.v1.ResolveRequest\x1a\x12.fleetwave.v1.Done\x12@\n" +
 	"\bRollback\x12\x1d.fleetwave.v1.RollbackRequest\x1a\x15.fleetwave.v1.Rollout\x12;\n" +
 	"\aLiftBar\x12\x1c.fleetwave.v1.LiftBarRequest\x1a\x12.fleetwave.v1.Done\x12:\n" +
@@ -11965,41 +12008,44 @@ var file_control_proto_goTypes = []any{
 	(*Signed)(nil),                      // 143: fleetwave.v1.Signed
 	(*Node)(nil),                        // 144: fleetwave.v1.Node
 	(*Policy)(nil),                      // 145: fleetwave.v1.Policy
-	(*Rollout)(nil),                     // 146: fleetwave.v1.Rollout
-	(*Awaited)(nil),                     // 147: fleetwave.v1.Awaited
-	(*Commit)(nil),                      // 148: fleetwave.v1.Commit
-	(CommitState_Reason)(0),             // 149: fleetwave.v1.CommitState.Reason
-	(*CanaryRun)(nil),                   // 150: fleetwave.v1.CanaryRun
-	(Role)(0),                           // 151: fleetwave.v1.Role
-	(*Limits)(nil),                      // 152: fleetwave.v1.Limits
-	(*Incident)(nil),                    // 153: fleetwave.v1.Incident
-	(*PinStatus)(nil),                   // 154: fleetwave.v1.PinStatus
-	(*FleetFreeze)(nil),                 // 155: fleetwave.v1.FleetFreeze
-	(*Proposal)(nil),                    // 156: fleetwave.v1.Proposal
-	(*ResolveRequest)(nil),              // 157: fleetwave.v1.ResolveRequest
-	(*RestartRequest)(nil),              // 158: fleetwave.v1.RestartRequest
-	(*SetVariablesRequest)(nil),         // 159: fleetwave.v1.SetVariablesRequest
-	(*FreezeFleetRequest)(nil),          // 160: fleetwave.v1.FreezeFleetRequest
-	(*ThawFleetRequest)(nil),            // 161: fleetwave.v1.ThawFleetRequest
-	(*GetFleetFreezesRequest)(nil),      // 162: fleetwave.v1.GetFleetFreezesRequest
-	(*DeliveryReportRequest)(nil),       // 163: fleetwave.v1.DeliveryReportRequest
-	(*ListEndpointsRequest)(nil),        // 164: fleetwave.v1.ListEndpointsRequest
-	(*SetAccessRequest)(nil),            // 165: fleetwave.v1.SetAccessRequest
-	(*GetAccessRequest)(nil),            // 166: fleetwave.v1.GetAccessRequest
-	(*ListEventsRequest)(nil),           // 167: fleetwave.v1.ListEventsRequest
-	(*ListProvidersRequest)(nil),        // 168: fleetwave.v1.ListProvidersRequest
-	(*SignInRequest)(nil),               // 169: fleetwave.v1.SignInRequest
-	(*TryoutReport)(nil),                // 170: fleetwave.v1.TryoutReport
-	(*Build)(nil),                       // 171: fleetwave.v1.Build
-	(*RollbackPreview)(nil),             // 172: fleetwave.v1.RollbackPreview
-	(*RestartResponse)(nil),             // 173: fleetwave.v1.RestartResponse
-	(*SetVariablesResponse)(nil),        // 174: fleetwave.v1.SetVariablesResponse
-	(*FleetFreezes)(nil),                // 175: fleetwave.v1.FleetFreezes
-	(*DeliveryReport)(nil),              // 176: fleetwave.v1.DeliveryReport
-	(*ListEndpointsResponse)(nil),       // 177: fleetwave.v1.ListEndpointsResponse
-	(*GetAccessResponse)(nil),           // 178: fleetwave.v1.GetAccessResponse
-	(*ListEventsResponse)(nil),          // 179: fleetwave.v1.ListEventsResponse
-	(*ListProvidersResponse)(nil),       // 180: fleetwave.v1.ListProvidersResponse
+	(*Shipment)(nil),                    // 146: fleetwave.v1.Shipment
+	(*Rollout)(nil),                     // 147: fleetwave.v1.Rollout
+	(*Awaited)(nil),                     // 148: fleetwave.v1.Awaited
+	(*Commit)(nil),                      // 149: fleetwave.v1.Commit
+	(CommitState_Reason)(0),             // 150: fleetwave.v1.CommitState.Reason
+	(*CanaryRun)(nil),                   // 151: fleetwave.v1.CanaryRun
+	(Role)(0),                           // 152: fleetwave.v1.Role
+	(*Limits)(nil),                      // 153: fleetwave.v1.Limits
+	(*Incident)(nil),                    // 154: fleetwave.v1.Incident
+	(*PinStatus)(nil),                   // 155: fleetwave.v1.PinStatus
+	(*FleetFreeze)(nil),                 // 156: fleetwave.v1.FleetFreeze
+	(*Proposal)(nil),                    // 157: fleetwave.v1.Proposal
+	(*GetFamilyRequest)(nil),            // 158: fleetwave.v1.GetFamilyRequest
+	(*ResolveRequest)(nil),              // 159: fleetwave.v1.ResolveRequest
+	(*RestartRequest)(nil),              // 160: fleetwave.v1.RestartRequest
+	(*SetVariablesRequest)(nil),         // 161: fleetwave.v1.SetVariablesRequest
+	(*FreezeFleetRequest)(nil),          // 162: fleetwave.v1.FreezeFleetRequest
+	(*ThawFleetRequest)(nil),            // 163: fleetwave.v1.ThawFleetRequest
+	(*GetFleetFreezesRequest)(nil),      // 164: fleetwave.v1.GetFleetFreezesRequest
+	(*DeliveryReportRequest)(nil),       // 165: fleetwave.v1.DeliveryReportRequest
+	(*ListEndpointsRequest)(nil),        // 166: fleetwave.v1.ListEndpointsRequest
+	(*SetAccessRequest)(nil),            // 167: fleetwave.v1.SetAccessRequest
+	(*GetAccessRequest)(nil),            // 168: fleetwave.v1.GetAccessRequest
+	(*ListEventsRequest)(nil),           // 169: fleetwave.v1.ListEventsRequest
+	(*ListProvidersRequest)(nil),        // 170: fleetwave.v1.ListProvidersRequest
+	(*SignInRequest)(nil),               // 171: fleetwave.v1.SignInRequest
+	(*TryoutReport)(nil),                // 172: fleetwave.v1.TryoutReport
+	(*Build)(nil),                       // 173: fleetwave.v1.Build
+	(*RollbackPreview)(nil),             // 174: fleetwave.v1.RollbackPreview
+	(*GetFamilyResponse)(nil),           // 175: fleetwave.v1.GetFamilyResponse
+	(*RestartResponse)(nil),             // 176: fleetwave.v1.RestartResponse
+	(*SetVariablesResponse)(nil),        // 177: fleetwave.v1.SetVariablesResponse
+	(*FleetFreezes)(nil),                // 178: fleetwave.v1.FleetFreezes
+	(*DeliveryReport)(nil),              // 179: fleetwave.v1.DeliveryReport
+	(*ListEndpointsResponse)(nil),       // 180: fleetwave.v1.ListEndpointsResponse
+	(*GetAccessResponse)(nil),           // 181: fleetwave.v1.GetAccessResponse
+	(*ListEventsResponse)(nil),          // 182: fleetwave.v1.ListEventsResponse
+	(*ListProvidersResponse)(nil),       // 183: fleetwave.v1.ListProvidersResponse
 }
 var file_control_proto_depIdxs = []int32{
 	134, // 0: fleetwave.v1.ApplyServiceRequest.service:type_name -> fleetwave.v1.Service
@@ -12031,293 +12077,298 @@ var file_control_proto_depIdxs = []int32{
 	143, // 26: fleetwave.v1.RegisterBuildResponse.signature:type_name -> fleetwave.v1.Signed
 	144, // 27: fleetwave.v1.RegisterBuildResponse.stores:type_name -> fleetwave.v1.Node
 	145, // 28: fleetwave.v1.StartRolloutRequest.policy:type_name -> fleetwave.v1.Policy
-	146, // 29: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
-	38,  // 30: fleetwave.v1.FindTargetRequest.rollback:type_name -> fleetwave.v1.RollbackRequest
-	41,  // 31: fleetwave.v1.FindTargetRequest.steer:type_name -> fleetwave.v1.SteerRequest
-	39,  // 32: fleetwave.v1.FindTargetRequest.approve:type_name -> fleetwave.v1.ApproveRequest
-	17,  // 33: fleetwave.v1.FindTargetRequest.thaw:type_name -> fleetwave.v1.ServiceOrder
-	40,  // 34: fleetwave.v1.FindTargetRequest.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
-	37,  // 35: fleetwave.v1.FindTargetResponse.target:type_name -> fleetwave.v1.OrderTarget
-	1,   // 36: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
-	147, // 37: fleetwave.v1.GetCommitResponse.awaited:type_name -> fleetwave.v1.Awaited
-	148, // 38: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	43,  // 39: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
-	148, // 40: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
-	44,  // 41: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
-	92,  // 42: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
-	92,  // 43: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
-	149, // 44: fleetwave.v1.GetCommitResponse.reason:type_name -> fleetwave.v1.CommitState.Reason
-	98,  // 45: fleetwave.v1.GetCommitResponse.shortage:type_name -> fleetwave.v1.Shortage
-	139, // 46: fleetwave.v1.GetCommitResponse.tryout:type_name -> fleetwave.v1.Tryout
-	140, // 47: fleetwave.v1.PinRequest.hosts:type_name -> fleetwave.v1.Selector
-	140, // 48: fleetwave.v1.TryRequest.among:type_name -> fleetwave.v1.Selector
-	140, // 49: fleetwave.v1.UnpinRequest.hosts:type_name -> fleetwave.v1.Selector
-	135, // 50: fleetwave.v1.Hotfix.ordered:type_name -> fleetwave.v1.Stamp
-	148, // 51: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
-	57,  // 52: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
-	150, // 53: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
-	140, // 54: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
-	63,  // 55: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
-	144, // 56: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
-	64,  // 57: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
-	2,   // 58: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
-	123, // 59: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
-	140, // 60: fleetwave.v1.ChangeNodeRequest.hosts:type_name -> fleetwave.v1.Selector
-	151, // 61: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
-	140, // 62: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
-	152, // 63: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
-	73,  // 64: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
-	135, // 65: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
-	144, // 66: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
-	124, // 67: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
-	125, // 68: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
-	126, // 69: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
-	127, // 70: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
-	128, // 71: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
-	129, // 72: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
-	3,   // 73: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
-	144, // 74: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
-	143, // 75: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
-	88,  // 76: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
-	136, // 77: fleetwave.v1.ServiceStatus.single_run:type_name -> fleetwave.v1.SingleRun
-	135, // 78: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
-	146, // 79: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
-	137, // 80: fleetwave.v1.ServiceStatus.restart:type_name -> fleetwave.v1.Restart
-	100, // 81: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
-	101, // 82: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
-	103, // 83: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
-	22,  // 84: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
-	99,  // 85: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
-	97,  // 86: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
-	148, // 87: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
-	148, // 88: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
-	153, // 89: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
-	95,  // 90: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
-	89,  // 91: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
-	92,  // 92: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
-	92,  // 93: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
-	92,  // 94: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
-	92,  // 95: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
-	148, // 96: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
-	98,  // 97: fleetwave.v1.ServiceStatus.shortage:type_name -> fleetwave.v1.Shortage
-	93,  // 98: fleetwave.v1.ServiceStatus.absentees:type_name -> fleetwave.v1.Absentees
-	94,  // 99: fleetwave.v1.ServiceStatus.stragglers:type_name -> fleetwave.v1.Stragglers
-	154, // 100: fleetwave.v1.ServiceStatus.pins:type_name -> fleetwave.v1.PinStatus
-	92,  // 101: fleetwave.v1.ServiceStatus.drained:type_name -> fleetwave.v1.SomeHosts
-	92,  // 102: fleetwave.v1.ServiceStatus.awaiting_drain:type_name -> fleetwave.v1.SomeHosts
-	92,  // 103: fleetwave.v1.ServiceStatus.needed_replicas:type_name -> fleetwave.v1.SomeHosts
-	92,  // 104: fleetwave.v1.ServiceStatus.drain_waits_for:type_name -> fleetwave.v1.SomeHosts
-	52,  // 105: fleetwave.v1.ServiceStatus.hotfixes:type_name -> fleetwave.v1.HotfixStatus
-	139, // 106: fleetwave.v1.ServiceStatus.tryouts:type_name -> fleetwave.v1.Tryout
-	155, // 107: fleetwave.v1.ServiceStatus.fleet_freezes:type_name -> fleetwave.v1.FleetFreeze
-	92,  // 108: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
-	92,  // 109: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
-	92,  // 110: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
-	91,  // 111: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
-	90,  // 112: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
-	92,  // 113: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
-	92,  // 114: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
-	92,  // 115: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
-	92,  // 116: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
-	92,  // 117: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
-	92,  // 118: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
-	140, // 119: fleetwave.v1.Absentees.selector:type_name -> fleetwave.v1.Selector
-	92,  // 120: fleetwave.v1.Stragglers.hosts:type_name -> fleetwave.v1.SomeHosts
-	0,   // 121: fleetwave.v1.Stragglers.bottleneck:type_name -> fleetwave.v1.Bottleneck
-	96,  // 122: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
-	135, // 123: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
-	150, // 124: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
-	100, // 125: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
-	103, // 126: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
-	102, // 127: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
-	100, // 128: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
-	0,   // 129: fleetwave.v1.Flow.waits_for:type_name -> fleetwave.v1.Bottleneck
-	144, // 130: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
-	143, // 131: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
-	148, // 132: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
-	130, // 133: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
-	131, // 134: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
-	132, // 135: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
-	133, // 136: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
-	134, // 137: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
-	148, // 138: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
-	115, // 139: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
-	115, // 140: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
-	142, // 141: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
-	112, // 142: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
-	134, // 143: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
-	115, // 144: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
-	156, // 145: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
-	156, // 146: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
-	113, // 147: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	113, // 148: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
-	5,   // 149: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
-	17,  // 150: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
-	18,  // 151: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
-	23,  // 152: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
-	17,  // 153: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
-	17,  // 154: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
-	9,   // 155: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
-	12,  // 156: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
-	14,  // 157: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
-	25,  // 158: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
-	28,  // 159: fleetwave.v1.Control.GetStoresToAvoid:input_type -> fleetwave.v1.GetStoresToAvoidRequest
-	30,  // 160: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
-	31,  // 161: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
-	32,  // 162: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
-	33,  // 163: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
-	35,  // 164: fleetwave.v1.Control.FindTarget:input_type -> fleetwave.v1.FindTargetRequest
-	38,  // 165: fleetwave.v1.Control.PreviewRollback:input_type -> fleetwave.v1.RollbackRequest
-	157, // 166: fleetwave.v1.Control.Resolve:input_type -> fleetwave.v1.ResolveRequest
-	38,  // 167: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
-	40,  // 168: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
-	41,  // 169: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
-	158, // 170: fleetwave.v1.Control.Restart:input_type -> fleetwave.v1.RestartRequest
-	39,  // 171: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
-	42,  // 172: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
-	56,  // 173: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
-	59,  // 174: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
-	55,  // 175: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
-	46,  // 176: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
-	46,  // 177: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
-	46,  // 178: fleetwave.v1.Control.AcceptTip:input_type -> fleetwave.v1.CommitOrder
-	47,  // 179: fleetwave.v1.Control.Pin:input_type -> fleetwave.v1.PinRequest
-	50,  // 180: fleetwave.v1.Control.Unpin:input_type -> fleetwave.v1.UnpinRequest
-	48,  // 181: fleetwave.v1.Control.Try:input_type -> fleetwave.v1.TryRequest
-	51,  // 182: fleetwave.v1.Control.Hotfix:input_type -> fleetwave.v1.HotfixRequest
-	159, // 183: fleetwave.v1.Control.SetVariables:input_type -> fleetwave.v1.SetVariablesRequest
-	160, // 184: fleetwave.v1.Control.FreezeFleet:input_type -> fleetwave.v1.FreezeFleetRequest
-	161, // 185: fleetwave.v1.Control.ThawFleet:input_type -> fleetwave.v1.ThawFleetRequest
-	162, // 186: fleetwave.v1.Control.GetFleetFreezes:input_type -> fleetwave.v1.GetFleetFreezesRequest
-	163, // 187: fleetwave.v1.Control.GetDeliveryReport:input_type -> fleetwave.v1.DeliveryReportRequest
-	45,  // 188: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
-	61,  // 189: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
-	164, // 190: fleetwave.v1.Control.ListEndpoints:input_type -> fleetwave.v1.ListEndpointsRequest
-	65,  // 191: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
-	67,  // 192: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
-	66,  // 193: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
-	165, // 194: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
-	166, // 195: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
-	70,  // 196: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
-	69,  // 197: fleetwave.v1.Control.FinishUpgrade:input_type -> fleetwave.v1.FinishUpgradeRequest
-	71,  // 198: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
-	167, // 199: fleetwave.v1.Control.ListEvents:input_type -> fleetwave.v1.ListEventsRequest
-	7,   // 200: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
-	77,  // 201: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
-	79,  // 202: fleetwave.v1.Control.HandOver:input_type -> fleetwave.v1.HandOverRequest
-	80,  // 203: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
-	78,  // 204: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
-	78,  // 205: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
-	82,  // 206: fleetwave.v1.Control.SetRecoveryKey:input_type -> fleetwave.v1.SetRecoveryKeyRequest
-	74,  // 207: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
-	76,  // 208: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
-	81,  // 209: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
-	83,  // 210: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
-	85,  // 211: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
-	86,  // 212: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
-	86,  // 213: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
-	104, // 214: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
-	168, // 215: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
-	169, // 216: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
-	107, // 217: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
-	110, // 218: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
-	15,  // 219: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
-	109, // 220: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
-	105, // 221: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
-	111, // 222: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
-	112, // 223: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
-	119, // 224: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
-	121, // 225: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
-	116, // 226: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
-	118, // 227: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
-	170, // 228: fleetwave.v1.Building.ReportTryout:input_type -> fleetwave.v1.TryoutReport
-	54,  // 229: fleetwave.v1.Building.ReportHotfix:input_type -> fleetwave.v1.HotfixReport
-	6,   // 230: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
-	4,   // 231: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
-	19,  // 232: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
-	24,  // 233: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
-	4,   // 234: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
-	4,   // 235: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
-	10,  // 236: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
-	13,  // 237: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
-	4,   // 238: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
-	26,  // 239: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
-	29,  // 240: fleetwave.v1.Control.GetStoresToAvoid:output_type -> fleetwave.v1.GetStoresToAvoidResponse
-	171, // 241: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
-	146, // 242: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
-	146, // 243: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
-	34,  // 244: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
-	36,  // 245: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
-	172, // 246: fleetwave.v1.Control.PreviewRollback:output_type -> fleetwave.v1.RollbackPreview
-	4,   // 247: fleetwave.v1.Control.Resolve:output_type -> fleetwave.v1.Done
-	146, // 248: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
-	4,   // 249: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
-	146, // 250: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
-	173, // 251: fleetwave.v1.Control.Restart:output_type -> fleetwave.v1.RestartResponse
-	146, // 252: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
-	43,  // 253: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
-	58,  // 254: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
-	60,  // 255: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
-	4,   // 256: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
-	4,   // 257: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
-	4,   // 258: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
-	4,   // 259: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
-	4,   // 260: fleetwave.v1.Control.Pin:output_type -> fleetwave.v1.Done
-	4,   // 261: fleetwave.v1.Control.Unpin:output_type -> fleetwave.v1.Done
-	49,  // 262: fleetwave.v1.Control.Try:output_type -> fleetwave.v1.TryResponse
-	4,   // 263: fleetwave.v1.Control.Hotfix:output_type -> fleetwave.v1.Done
-	174, // 264: fleetwave.v1.Control.SetVariables:output_type -> fleetwave.v1.SetVariablesResponse
-	4,   // 265: fleetwave.v1.Control.FreezeFleet:output_type -> fleetwave.v1.Done
-	4,   // 266: fleetwave.v1.Control.ThawFleet:output_type -> fleetwave.v1.Done
-	175, // 267: fleetwave.v1.Control.GetFleetFreezes:output_type -> fleetwave.v1.FleetFreezes
-	176, // 268: fleetwave.v1.Control.GetDeliveryReport:output_type -> fleetwave.v1.DeliveryReport
-	4,   // 269: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
-	62,  // 270: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
-	177, // 271: fleetwave.v1.Control.ListEndpoints:output_type -> fleetwave.v1.ListEndpointsResponse
-	144, // 272: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
-	68,  // 273: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
-	4,   // 274: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
-	4,   // 275: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
-	178, // 276: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
-	4,   // 277: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
-	4,   // 278: fleetwave.v1.Control.FinishUpgrade:output_type -> fleetwave.v1.Done
-	72,  // 279: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
-	179, // 280: fleetwave.v1.Control.ListEvents:output_type -> fleetwave.v1.ListEventsResponse
-	8,   // 281: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
-	4,   // 282: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
-	4,   // 283: fleetwave.v1.Control.HandOver:output_type -> fleetwave.v1.Done
-	81,  // 284: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
-	4,   // 285: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
-	4,   // 286: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
-	4,   // 287: fleetwave.v1.Control.SetRecoveryKey:output_type -> fleetwave.v1.Done
-	75,  // 288: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
-	4,   // 289: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
-	84,  // 290: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
-	19,  // 291: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
-	4,   // 292: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
-	87,  // 293: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
-	87,  // 294: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
-	108, // 295: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
-	180, // 296: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
-	108, // 297: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
-	108, // 298: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
-	143, // 299: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
-	16,  // 300: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
-	4,   // 301: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
-	106, // 302: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
-	4,   // 303: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
-	114, // 304: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
-	120, // 305: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
-	4,   // 306: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
-	117, // 307: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
-	4,   // 308: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
-	4,   // 309: fleetwave.v1.Building.ReportTryout:output_type -> fleetwave.v1.Done
-	4,   // 310: fleetwave.v1.Building.ReportHotfix:output_type -> fleetwave.v1.Done
-	230, // [230:311] is the sub-list for method output_type
-	149, // [149:230] is the sub-list for method input_type
-	149, // [149:149] is the sub-list for extension type_name
-	149, // [149:149] is the sub-list for extension extendee
-	0,   // [0:149] is the sub-list for field type_name
+	146, // 29: fleetwave.v1.StartRolloutRequest.shipment:type_name -> fleetwave.v1.Shipment
+	147, // 30: fleetwave.v1.ListRolloutsResponse.rollouts:type_name -> fleetwave.v1.Rollout
+	38,  // 31: fleetwave.v1.FindTargetRequest.rollback:type_name -> fleetwave.v1.RollbackRequest
+	41,  // 32: fleetwave.v1.FindTargetRequest.steer:type_name -> fleetwave.v1.SteerRequest
+	39,  // 33: fleetwave.v1.FindTargetRequest.approve:type_name -> fleetwave.v1.ApproveRequest
+	17,  // 34: fleetwave.v1.FindTargetRequest.thaw:type_name -> fleetwave.v1.ServiceOrder
+	40,  // 35: fleetwave.v1.FindTargetRequest.lift_bar:type_name -> fleetwave.v1.LiftBarRequest
+	37,  // 36: fleetwave.v1.FindTargetResponse.target:type_name -> fleetwave.v1.OrderTarget
+	1,   // 37: fleetwave.v1.SteerRequest.action:type_name -> fleetwave.v1.SteerRequest.Action
+	148, // 38: fleetwave.v1.GetCommitResponse.awaited:type_name -> fleetwave.v1.Awaited
+	149, // 39: fleetwave.v1.GetCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	43,  // 40: fleetwave.v1.GetCommitResponse.others:type_name -> fleetwave.v1.GetCommitResponse
+	149, // 41: fleetwave.v1.GetCommitResponse.land_again:type_name -> fleetwave.v1.Commit
+	44,  // 42: fleetwave.v1.GetCommitResponse.stages:type_name -> fleetwave.v1.CommitInStage
+	92,  // 43: fleetwave.v1.GetCommitResponse.unreturned:type_name -> fleetwave.v1.SomeHosts
+	92,  // 44: fleetwave.v1.GetCommitResponse.returning:type_name -> fleetwave.v1.SomeHosts
+	150, // 45: fleetwave.v1.GetCommitResponse.reason:type_name -> fleetwave.v1.CommitState.Reason
+	98,  // 46: fleetwave.v1.GetCommitResponse.shortage:type_name -> fleetwave.v1.Shortage
+	139, // 47: fleetwave.v1.GetCommitResponse.tryout:type_name -> fleetwave.v1.Tryout
+	140, // 48: fleetwave.v1.PinRequest.hosts:type_name -> fleetwave.v1.Selector
+	140, // 49: fleetwave.v1.TryRequest.among:type_name -> fleetwave.v1.Selector
+	140, // 50: fleetwave.v1.UnpinRequest.hosts:type_name -> fleetwave.v1.Selector
+	135, // 51: fleetwave.v1.Hotfix.ordered:type_name -> fleetwave.v1.Stamp
+	149, // 52: fleetwave.v1.ListCommitsResponse.commits:type_name -> fleetwave.v1.Commit
+	57,  // 53: fleetwave.v1.ListCommitsResponse.times:type_name -> fleetwave.v1.CommitTimes
+	151, // 54: fleetwave.v1.ListCanaryRunsResponse.runs:type_name -> fleetwave.v1.CanaryRun
+	140, // 55: fleetwave.v1.ListHostsRequest.selector:type_name -> fleetwave.v1.Selector
+	63,  // 56: fleetwave.v1.ListHostsResponse.hosts:type_name -> fleetwave.v1.HostStatus
+	144, // 57: fleetwave.v1.HostStatus.node:type_name -> fleetwave.v1.Node
+	64,  // 58: fleetwave.v1.HostStatus.services:type_name -> fleetwave.v1.HostService
+	2,   // 59: fleetwave.v1.ChangeNodeRequest.action:type_name -> fleetwave.v1.ChangeNodeRequest.Action
+	123, // 60: fleetwave.v1.ChangeNodeRequest.set_labels:type_name -> fleetwave.v1.ChangeNodeRequest.SetLabelsEntry
+	140, // 61: fleetwave.v1.ChangeNodeRequest.hosts:type_name -> fleetwave.v1.Selector
+	152, // 62: fleetwave.v1.CreateTokenRequest.role:type_name -> fleetwave.v1.Role
+	140, // 63: fleetwave.v1.CreateTokenRequest.labels:type_name -> fleetwave.v1.Selector
+	153, // 64: fleetwave.v1.SetLimitsRequest.limits:type_name -> fleetwave.v1.Limits
+	73,  // 65: fleetwave.v1.ListAuditResponse.records:type_name -> fleetwave.v1.AuditRecord
+	135, // 66: fleetwave.v1.AuditRecord.at:type_name -> fleetwave.v1.Stamp
+	144, // 67: fleetwave.v1.DescribeResponse.servers:type_name -> fleetwave.v1.Node
+	124, // 68: fleetwave.v1.DescribeResponse.stores_behind:type_name -> fleetwave.v1.DescribeResponse.StoresBehindEntry
+	125, // 69: fleetwave.v1.DescribeResponse.agent_versions:type_name -> fleetwave.v1.DescribeResponse.AgentVersionsEntry
+	126, // 70: fleetwave.v1.DescribeResponse.supervisor_versions:type_name -> fleetwave.v1.DescribeResponse.SupervisorVersionsEntry
+	127, // 71: fleetwave.v1.DescribeResponse.refused_marks:type_name -> fleetwave.v1.DescribeResponse.RefusedMarksEntry
+	128, // 72: fleetwave.v1.DescribeResponse.builders_lack:type_name -> fleetwave.v1.DescribeResponse.BuildersLackEntry
+	129, // 73: fleetwave.v1.DescribeResponse.cloned_hosts:type_name -> fleetwave.v1.DescribeResponse.ClonedHostsEntry
+	3,   // 74: fleetwave.v1.ChangeControllerRequest.action:type_name -> fleetwave.v1.ChangeControllerRequest.Action
+	144, // 75: fleetwave.v1.ChangeControllerRequest.controller:type_name -> fleetwave.v1.Node
+	143, // 76: fleetwave.v1.KeepRequest.last_goal:type_name -> fleetwave.v1.Signed
+	88,  // 77: fleetwave.v1.StatusResponse.services:type_name -> fleetwave.v1.ServiceStatus
+	136, // 78: fleetwave.v1.ServiceStatus.single_run:type_name -> fleetwave.v1.SingleRun
+	135, // 79: fleetwave.v1.ServiceStatus.at:type_name -> fleetwave.v1.Stamp
+	147, // 80: fleetwave.v1.ServiceStatus.rollout:type_name -> fleetwave.v1.Rollout
+	137, // 81: fleetwave.v1.ServiceStatus.restart:type_name -> fleetwave.v1.Restart
+	100, // 82: fleetwave.v1.ServiceStatus.counts:type_name -> fleetwave.v1.Counts
+	101, // 83: fleetwave.v1.ServiceStatus.regions:type_name -> fleetwave.v1.RegionStatus
+	103, // 84: fleetwave.v1.ServiceStatus.flow:type_name -> fleetwave.v1.Flow
+	22,  // 85: fleetwave.v1.ServiceStatus.pending_settings:type_name -> fleetwave.v1.PendingSettings
+	99,  // 86: fleetwave.v1.ServiceStatus.overdue:type_name -> fleetwave.v1.OverdueHosts
+	97,  // 87: fleetwave.v1.ServiceStatus.canaries:type_name -> fleetwave.v1.CanaryStatus
+	149, // 88: fleetwave.v1.ServiceStatus.culprits:type_name -> fleetwave.v1.Commit
+	149, // 89: fleetwave.v1.ServiceStatus.suspects:type_name -> fleetwave.v1.Commit
+	154, // 90: fleetwave.v1.ServiceStatus.incident:type_name -> fleetwave.v1.Incident
+	95,  // 91: fleetwave.v1.ServiceStatus.stages:type_name -> fleetwave.v1.StageStatus
+	89,  // 92: fleetwave.v1.ServiceStatus.health:type_name -> fleetwave.v1.ServiceHealth
+	92,  // 93: fleetwave.v1.ServiceStatus.departed:type_name -> fleetwave.v1.SomeHosts
+	92,  // 94: fleetwave.v1.ServiceStatus.excluded:type_name -> fleetwave.v1.SomeHosts
+	92,  // 95: fleetwave.v1.ServiceStatus.excluded_but_healthy:type_name -> fleetwave.v1.SomeHosts
+	92,  // 96: fleetwave.v1.ServiceStatus.unreturned:type_name -> fleetwave.v1.SomeHosts
+	149, // 97: fleetwave.v1.ServiceStatus.held:type_name -> fleetwave.v1.Commit
+	98,  // 98: fleetwave.v1.ServiceStatus.shortage:type_name -> fleetwave.v1.Shortage
+	93,  // 99: fleetwave.v1.ServiceStatus.absentees:type_name -> fleetwave.v1.Absentees
+	94,  // 100: fleetwave.v1.ServiceStatus.stragglers:type_name -> fleetwave.v1.Stragglers
+	155, // 101: fleetwave.v1.ServiceStatus.pins:type_name -> fleetwave.v1.PinStatus
+	92,  // 102: fleetwave.v1.ServiceStatus.drained:type_name -> fleetwave.v1.SomeHosts
+	92,  // 103: fleetwave.v1.ServiceStatus.awaiting_drain:type_name -> fleetwave.v1.SomeHosts
+	92,  // 104: fleetwave.v1.ServiceStatus.needed_replicas:type_name -> fleetwave.v1.SomeHosts
+	92,  // 105: fleetwave.v1.ServiceStatus.drain_waits_for:type_name -> fleetwave.v1.SomeHosts
+	52,  // 106: fleetwave.v1.ServiceStatus.hotfixes:type_name -> fleetwave.v1.HotfixStatus
+	139, // 107: fleetwave.v1.ServiceStatus.tryouts:type_name -> fleetwave.v1.Tryout
+	156, // 108: fleetwave.v1.ServiceStatus.fleet_freezes:type_name -> fleetwave.v1.FleetFreeze
+	92,  // 109: fleetwave.v1.ServiceHealth.down:type_name -> fleetwave.v1.SomeHosts
+	92,  // 110: fleetwave.v1.ServiceHealth.fallen_back:type_name -> fleetwave.v1.SomeHosts
+	92,  // 111: fleetwave.v1.ServiceHealth.silent:type_name -> fleetwave.v1.SomeHosts
+	91,  // 112: fleetwave.v1.ServiceHealth.old_programs:type_name -> fleetwave.v1.OldPrograms
+	90,  // 113: fleetwave.v1.ServiceHealth.kept:type_name -> fleetwave.v1.KeptPrograms
+	92,  // 114: fleetwave.v1.ServiceHealth.returning:type_name -> fleetwave.v1.SomeHosts
+	92,  // 115: fleetwave.v1.KeptPrograms.hosts:type_name -> fleetwave.v1.SomeHosts
+	92,  // 116: fleetwave.v1.OldPrograms.killed:type_name -> fleetwave.v1.SomeHosts
+	92,  // 117: fleetwave.v1.OldPrograms.awaited:type_name -> fleetwave.v1.SomeHosts
+	92,  // 118: fleetwave.v1.OldPrograms.piled_up:type_name -> fleetwave.v1.SomeHosts
+	92,  // 119: fleetwave.v1.OldPrograms.failed_to_stop:type_name -> fleetwave.v1.SomeHosts
+	140, // 120: fleetwave.v1.Absentees.selector:type_name -> fleetwave.v1.Selector
+	92,  // 121: fleetwave.v1.Stragglers.hosts:type_name -> fleetwave.v1.SomeHosts
+	0,   // 122: fleetwave.v1.Stragglers.bottleneck:type_name -> fleetwave.v1.Bottleneck
+	96,  // 123: fleetwave.v1.StageStatus.waiting:type_name -> fleetwave.v1.GateStatus
+	135, // 124: fleetwave.v1.GateStatus.since:type_name -> fleetwave.v1.Stamp
+	151, // 125: fleetwave.v1.CanaryStatus.running:type_name -> fleetwave.v1.CanaryRun
+	100, // 126: fleetwave.v1.RegionStatus.counts:type_name -> fleetwave.v1.Counts
+	103, // 127: fleetwave.v1.RegionStatus.flow:type_name -> fleetwave.v1.Flow
+	102, // 128: fleetwave.v1.RegionStatus.racks:type_name -> fleetwave.v1.RackStatus
+	100, // 129: fleetwave.v1.RackStatus.counts:type_name -> fleetwave.v1.Counts
+	0,   // 130: fleetwave.v1.Flow.waits_for:type_name -> fleetwave.v1.Bottleneck
+	144, // 131: fleetwave.v1.EnrolRequest.node:type_name -> fleetwave.v1.Node
+	143, // 132: fleetwave.v1.Credentials.member_list:type_name -> fleetwave.v1.Signed
+	149, // 133: fleetwave.v1.ObserveCommitsRequest.commits:type_name -> fleetwave.v1.Commit
+	130, // 134: fleetwave.v1.ClaimCommitRequest.unreadable:type_name -> fleetwave.v1.ClaimCommitRequest.UnreadableEntry
+	131, // 135: fleetwave.v1.ClaimCommitRequest.read_ms_ago:type_name -> fleetwave.v1.ClaimCommitRequest.ReadMsAgoEntry
+	132, // 136: fleetwave.v1.ClaimCommitRequest.setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.SetbacksEntry
+	133, // 137: fleetwave.v1.ClaimCommitRequest.revert_setbacks:type_name -> fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry
+	134, // 138: fleetwave.v1.ClaimCommitResponse.service:type_name -> fleetwave.v1.Service
+	149, // 139: fleetwave.v1.ClaimCommitResponse.commit:type_name -> fleetwave.v1.Commit
+	115, // 140: fleetwave.v1.ClaimCommitResponse.leave_out:type_name -> fleetwave.v1.Change
+	115, // 141: fleetwave.v1.ClaimCommitResponse.control_leave_out:type_name -> fleetwave.v1.Change
+	142, // 142: fleetwave.v1.ClaimCommitResponse.tree:type_name -> fleetwave.v1.Tree
+	112, // 143: fleetwave.v1.ClaimRevertRequest.branches:type_name -> fleetwave.v1.ClaimCommitRequest
+	134, // 144: fleetwave.v1.RevertJob.service:type_name -> fleetwave.v1.Service
+	115, // 145: fleetwave.v1.RevertJob.culprit:type_name -> fleetwave.v1.Change
+	157, // 146: fleetwave.v1.RevertJob.proposal:type_name -> fleetwave.v1.Proposal
+	157, // 147: fleetwave.v1.FinishRevertRequest.proposal:type_name -> fleetwave.v1.Proposal
+	113, // 148: fleetwave.v1.ClaimCommitRequest.SetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	113, // 149: fleetwave.v1.ClaimCommitRequest.RevertSetbacksEntry.value:type_name -> fleetwave.v1.Setback
+	5,   // 150: fleetwave.v1.Control.ApplyService:input_type -> fleetwave.v1.ApplyServiceRequest
+	17,  // 151: fleetwave.v1.Control.DeleteService:input_type -> fleetwave.v1.ServiceOrder
+	18,  // 152: fleetwave.v1.Control.GetService:input_type -> fleetwave.v1.GetServiceRequest
+	23,  // 153: fleetwave.v1.Control.ListServices:input_type -> fleetwave.v1.ListServicesRequest
+	17,  // 154: fleetwave.v1.Control.Freeze:input_type -> fleetwave.v1.ServiceOrder
+	17,  // 155: fleetwave.v1.Control.Thaw:input_type -> fleetwave.v1.ServiceOrder
+	9,   // 156: fleetwave.v1.Control.SetSecret:input_type -> fleetwave.v1.SetSecretRequest
+	12,  // 157: fleetwave.v1.Control.ListSecrets:input_type -> fleetwave.v1.ListSecretsRequest
+	14,  // 158: fleetwave.v1.Control.DeleteSecret:input_type -> fleetwave.v1.DeleteSecretRequest
+	25,  // 159: fleetwave.v1.Control.RegisterBuild:input_type -> fleetwave.v1.RegisterBuildRequest
+	28,  // 160: fleetwave.v1.Control.GetStoresToAvoid:input_type -> fleetwave.v1.GetStoresToAvoidRequest
+	30,  // 161: fleetwave.v1.Control.GetBuild:input_type -> fleetwave.v1.GetBuildRequest
+	31,  // 162: fleetwave.v1.Control.StartRollout:input_type -> fleetwave.v1.StartRolloutRequest
+	32,  // 163: fleetwave.v1.Control.GetRollout:input_type -> fleetwave.v1.GetRolloutRequest
+	33,  // 164: fleetwave.v1.Control.ListRollouts:input_type -> fleetwave.v1.ListRolloutsRequest
+	35,  // 165: fleetwave.v1.Control.FindTarget:input_type -> fleetwave.v1.FindTargetRequest
+	38,  // 166: fleetwave.v1.Control.PreviewRollback:input_type -> fleetwave.v1.RollbackRequest
+	41,  // 167: fleetwave.v1.Control.PreviewSteer:input_type -> fleetwave.v1.SteerRequest
+	158, // 168: fleetwave.v1.Control.GetFamily:input_type -> fleetwave.v1.GetFamilyRequest
+	159, // 169: fleetwave.v1.Control.Resolve:input_type -> fleetwave.v1.ResolveRequest
+	38,  // 170: fleetwave.v1.Control.Rollback:input_type -> fleetwave.v1.RollbackRequest
+	40,  // 171: fleetwave.v1.Control.LiftBar:input_type -> fleetwave.v1.LiftBarRequest
+	41,  // 172: fleetwave.v1.Control.Steer:input_type -> fleetwave.v1.SteerRequest
+	160, // 173: fleetwave.v1.Control.Restart:input_type -> fleetwave.v1.RestartRequest
+	39,  // 174: fleetwave.v1.Control.Approve:input_type -> fleetwave.v1.ApproveRequest
+	42,  // 175: fleetwave.v1.Control.GetCommit:input_type -> fleetwave.v1.GetCommitRequest
+	56,  // 176: fleetwave.v1.Control.ListCommits:input_type -> fleetwave.v1.ListCommitsRequest
+	59,  // 177: fleetwave.v1.Control.ListCanaryRuns:input_type -> fleetwave.v1.ListCanaryRunsRequest
+	55,  // 178: fleetwave.v1.Control.Rebuild:input_type -> fleetwave.v1.RebuildRequest
+	46,  // 179: fleetwave.v1.Control.HoldCommit:input_type -> fleetwave.v1.CommitOrder
+	46,  // 180: fleetwave.v1.Control.FreeCommit:input_type -> fleetwave.v1.CommitOrder
+	46,  // 181: fleetwave.v1.Control.AcceptTip:input_type -> fleetwave.v1.CommitOrder
+	47,  // 182: fleetwave.v1.Control.Pin:input_type -> fleetwave.v1.PinRequest
+	50,  // 183: fleetwave.v1.Control.Unpin:input_type -> fleetwave.v1.UnpinRequest
+	48,  // 184: fleetwave.v1.Control.Try:input_type -> fleetwave.v1.TryRequest
+	51,  // 185: fleetwave.v1.Control.Hotfix:input_type -> fleetwave.v1.HotfixRequest
+	161, // 186: fleetwave.v1.Control.SetVariables:input_type -> fleetwave.v1.SetVariablesRequest
+	162, // 187: fleetwave.v1.Control.FreezeFleet:input_type -> fleetwave.v1.FreezeFleetRequest
+	163, // 188: fleetwave.v1.Control.ThawFleet:input_type -> fleetwave.v1.ThawFleetRequest
+	164, // 189: fleetwave.v1.Control.GetFleetFreezes:input_type -> fleetwave.v1.GetFleetFreezesRequest
+	165, // 190: fleetwave.v1.Control.GetDeliveryReport:input_type -> fleetwave.v1.DeliveryReportRequest
+	45,  // 191: fleetwave.v1.Control.Publish:input_type -> fleetwave.v1.PublishRequest
+	61,  // 192: fleetwave.v1.Control.ListHosts:input_type -> fleetwave.v1.ListHostsRequest
+	166, // 193: fleetwave.v1.Control.ListEndpoints:input_type -> fleetwave.v1.ListEndpointsRequest
+	65,  // 194: fleetwave.v1.Control.ChangeNode:input_type -> fleetwave.v1.ChangeNodeRequest
+	67,  // 195: fleetwave.v1.Control.CreateToken:input_type -> fleetwave.v1.CreateTokenRequest
+	66,  // 196: fleetwave.v1.Control.RevokeTokens:input_type -> fleetwave.v1.RevokeTokensRequest
+	167, // 197: fleetwave.v1.Control.SetAccess:input_type -> fleetwave.v1.SetAccessRequest
+	168, // 198: fleetwave.v1.Control.GetAccess:input_type -> fleetwave.v1.GetAccessRequest
+	70,  // 199: fleetwave.v1.Control.SetLimits:input_type -> fleetwave.v1.SetLimitsRequest
+	69,  // 200: fleetwave.v1.Control.FinishUpgrade:input_type -> fleetwave.v1.FinishUpgradeRequest
+	71,  // 201: fleetwave.v1.Control.ListAudit:input_type -> fleetwave.v1.ListAuditRequest
+	169, // 202: fleetwave.v1.Control.ListEvents:input_type -> fleetwave.v1.ListEventsRequest
+	7,   // 203: fleetwave.v1.Control.GetKeyUse:input_type -> fleetwave.v1.GetKeyUseRequest
+	77,  // 204: fleetwave.v1.Control.ChangeController:input_type -> fleetwave.v1.ChangeControllerRequest
+	79,  // 205: fleetwave.v1.Control.HandOver:input_type -> fleetwave.v1.HandOverRequest
+	80,  // 206: fleetwave.v1.Control.Backup:input_type -> fleetwave.v1.BackupRequest
+	78,  // 207: fleetwave.v1.Control.RotateKeys:input_type -> fleetwave.v1.KeysRequest
+	78,  // 208: fleetwave.v1.Control.RetireKeys:input_type -> fleetwave.v1.KeysRequest
+	82,  // 209: fleetwave.v1.Control.SetRecoveryKey:input_type -> fleetwave.v1.SetRecoveryKeyRequest
+	74,  // 210: fleetwave.v1.Control.Describe:input_type -> fleetwave.v1.DescribeRequest
+	76,  // 211: fleetwave.v1.Control.Overrule:input_type -> fleetwave.v1.OverruleRequest
+	81,  // 212: fleetwave.v1.Control.Restore:input_type -> fleetwave.v1.BackupPart
+	83,  // 213: fleetwave.v1.Control.Keep:input_type -> fleetwave.v1.KeepRequest
+	85,  // 214: fleetwave.v1.Control.Record:input_type -> fleetwave.v1.RecordRequest
+	86,  // 215: fleetwave.v1.Status.GetStatus:input_type -> fleetwave.v1.StatusRequest
+	86,  // 216: fleetwave.v1.Status.WatchStatus:input_type -> fleetwave.v1.StatusRequest
+	104, // 217: fleetwave.v1.Membership.Enrol:input_type -> fleetwave.v1.EnrolRequest
+	170, // 218: fleetwave.v1.Membership.ListProviders:input_type -> fleetwave.v1.ListProvidersRequest
+	171, // 219: fleetwave.v1.Membership.SignIn:input_type -> fleetwave.v1.SignInRequest
+	107, // 220: fleetwave.v1.Membership.Renew:input_type -> fleetwave.v1.RenewRequest
+	110, // 221: fleetwave.v1.Membership.GetRoster:input_type -> fleetwave.v1.GetRosterRequest
+	15,  // 222: fleetwave.v1.Membership.FetchSecrets:input_type -> fleetwave.v1.FetchSecretsRequest
+	109, // 223: fleetwave.v1.Membership.Leave:input_type -> fleetwave.v1.LeaveRequest
+	105, // 224: fleetwave.v1.Membership.Introduce:input_type -> fleetwave.v1.IntroduceRequest
+	111, // 225: fleetwave.v1.Building.ObserveCommits:input_type -> fleetwave.v1.ObserveCommitsRequest
+	112, // 226: fleetwave.v1.Building.ClaimCommit:input_type -> fleetwave.v1.ClaimCommitRequest
+	119, // 227: fleetwave.v1.Building.ExtendClaim:input_type -> fleetwave.v1.ExtendClaimRequest
+	121, // 228: fleetwave.v1.Building.FinishCommit:input_type -> fleetwave.v1.FinishCommitRequest
+	116, // 229: fleetwave.v1.Building.ClaimRevert:input_type -> fleetwave.v1.ClaimRevertRequest
+	118, // 230: fleetwave.v1.Building.FinishRevert:input_type -> fleetwave.v1.FinishRevertRequest
+	172, // 231: fleetwave.v1.Building.ReportTryout:input_type -> fleetwave.v1.TryoutReport
+	54,  // 232: fleetwave.v1.Building.ReportHotfix:input_type -> fleetwave.v1.HotfixReport
+	6,   // 233: fleetwave.v1.Control.ApplyService:output_type -> fleetwave.v1.ApplyServiceResponse
+	4,   // 234: fleetwave.v1.Control.DeleteService:output_type -> fleetwave.v1.Done
+	19,  // 235: fleetwave.v1.Control.GetService:output_type -> fleetwave.v1.GetServiceResponse
+	24,  // 236: fleetwave.v1.Control.ListServices:output_type -> fleetwave.v1.ListServicesResponse
+	4,   // 237: fleetwave.v1.Control.Freeze:output_type -> fleetwave.v1.Done
+	4,   // 238: fleetwave.v1.Control.Thaw:output_type -> fleetwave.v1.Done
+	10,  // 239: fleetwave.v1.Control.SetSecret:output_type -> fleetwave.v1.SetSecretResponse
+	13,  // 240: fleetwave.v1.Control.ListSecrets:output_type -> fleetwave.v1.ListSecretsResponse
+	4,   // 241: fleetwave.v1.Control.DeleteSecret:output_type -> fleetwave.v1.Done
+	26,  // 242: fleetwave.v1.Control.RegisterBuild:output_type -> fleetwave.v1.RegisterBuildResponse
+	29,  // 243: fleetwave.v1.Control.GetStoresToAvoid:output_type -> fleetwave.v1.GetStoresToAvoidResponse
+	173, // 244: fleetwave.v1.Control.GetBuild:output_type -> fleetwave.v1.Build
+	147, // 245: fleetwave.v1.Control.StartRollout:output_type -> fleetwave.v1.Rollout
+	147, // 246: fleetwave.v1.Control.GetRollout:output_type -> fleetwave.v1.Rollout
+	34,  // 247: fleetwave.v1.Control.ListRollouts:output_type -> fleetwave.v1.ListRolloutsResponse
+	36,  // 248: fleetwave.v1.Control.FindTarget:output_type -> fleetwave.v1.FindTargetResponse
+	174, // 249: fleetwave.v1.Control.PreviewRollback:output_type -> fleetwave.v1.RollbackPreview
+	174, // 250: fleetwave.v1.Control.PreviewSteer:output_type -> fleetwave.v1.RollbackPreview
+	175, // 251: fleetwave.v1.Control.GetFamily:output_type -> fleetwave.v1.GetFamilyResponse
+	4,   // 252: fleetwave.v1.Control.Resolve:output_type -> fleetwave.v1.Done
+	147, // 253: fleetwave.v1.Control.Rollback:output_type -> fleetwave.v1.Rollout
+	4,   // 254: fleetwave.v1.Control.LiftBar:output_type -> fleetwave.v1.Done
+	147, // 255: fleetwave.v1.Control.Steer:output_type -> fleetwave.v1.Rollout
+	176, // 256: fleetwave.v1.Control.Restart:output_type -> fleetwave.v1.RestartResponse
+	147, // 257: fleetwave.v1.Control.Approve:output_type -> fleetwave.v1.Rollout
+	43,  // 258: fleetwave.v1.Control.GetCommit:output_type -> fleetwave.v1.GetCommitResponse
+	58,  // 259: fleetwave.v1.Control.ListCommits:output_type -> fleetwave.v1.ListCommitsResponse
+	60,  // 260: fleetwave.v1.Control.ListCanaryRuns:output_type -> fleetwave.v1.ListCanaryRunsResponse
+	4,   // 261: fleetwave.v1.Control.Rebuild:output_type -> fleetwave.v1.Done
+	4,   // 262: fleetwave.v1.Control.HoldCommit:output_type -> fleetwave.v1.Done
+	4,   // 263: fleetwave.v1.Control.FreeCommit:output_type -> fleetwave.v1.Done
+	4,   // 264: fleetwave.v1.Control.AcceptTip:output_type -> fleetwave.v1.Done
+	4,   // 265: fleetwave.v1.Control.Pin:output_type -> fleetwave.v1.Done
+	4,   // 266: fleetwave.v1.Control.Unpin:output_type -> fleetwave.v1.Done
+	49,  // 267: fleetwave.v1.Control.Try:output_type -> fleetwave.v1.TryResponse
+	4,   // 268: fleetwave.v1.Control.Hotfix:output_type -> fleetwave.v1.Done
+	177, // 269: fleetwave.v1.Control.SetVariables:output_type -> fleetwave.v1.SetVariablesResponse
+	4,   // 270: fleetwave.v1.Control.FreezeFleet:output_type -> fleetwave.v1.Done
+	4,   // 271: fleetwave.v1.Control.ThawFleet:output_type -> fleetwave.v1.Done
+	178, // 272: fleetwave.v1.Control.GetFleetFreezes:output_type -> fleetwave.v1.FleetFreezes
+	179, // 273: fleetwave.v1.Control.GetDeliveryReport:output_type -> fleetwave.v1.DeliveryReport
+	4,   // 274: fleetwave.v1.Control.Publish:output_type -> fleetwave.v1.Done
+	62,  // 275: fleetwave.v1.Control.ListHosts:output_type -> fleetwave.v1.ListHostsResponse
+	180, // 276: fleetwave.v1.Control.ListEndpoints:output_type -> fleetwave.v1.ListEndpointsResponse
+	144, // 277: fleetwave.v1.Control.ChangeNode:output_type -> fleetwave.v1.Node
+	68,  // 278: fleetwave.v1.Control.CreateToken:output_type -> fleetwave.v1.CreateTokenResponse
+	4,   // 279: fleetwave.v1.Control.RevokeTokens:output_type -> fleetwave.v1.Done
+	4,   // 280: fleetwave.v1.Control.SetAccess:output_type -> fleetwave.v1.Done
+	181, // 281: fleetwave.v1.Control.GetAccess:output_type -> fleetwave.v1.GetAccessResponse
+	4,   // 282: fleetwave.v1.Control.SetLimits:output_type -> fleetwave.v1.Done
+	4,   // 283: fleetwave.v1.Control.FinishUpgrade:output_type -> fleetwave.v1.Done
+	72,  // 284: fleetwave.v1.Control.ListAudit:output_type -> fleetwave.v1.ListAuditResponse
+	182, // 285: fleetwave.v1.Control.ListEvents:output_type -> fleetwave.v1.ListEventsResponse
+	8,   // 286: fleetwave.v1.Control.GetKeyUse:output_type -> fleetwave.v1.GetKeyUseResponse
+	4,   // 287: fleetwave.v1.Control.ChangeController:output_type -> fleetwave.v1.Done
+	4,   // 288: fleetwave.v1.Control.HandOver:output_type -> fleetwave.v1.Done
+	81,  // 289: fleetwave.v1.Control.Backup:output_type -> fleetwave.v1.BackupPart
+	4,   // 290: fleetwave.v1.Control.RotateKeys:output_type -> fleetwave.v1.Done
+	4,   // 291: fleetwave.v1.Control.RetireKeys:output_type -> fleetwave.v1.Done
+	4,   // 292: fleetwave.v1.Control.SetRecoveryKey:output_type -> fleetwave.v1.Done
+	75,  // 293: fleetwave.v1.Control.Describe:output_type -> fleetwave.v1.DescribeResponse
+	4,   // 294: fleetwave.v1.Control.Overrule:output_type -> fleetwave.v1.Done
+	84,  // 295: fleetwave.v1.Control.Restore:output_type -> fleetwave.v1.RestoreResponse
+	19,  // 296: fleetwave.v1.Control.Keep:output_type -> fleetwave.v1.GetServiceResponse
+	4,   // 297: fleetwave.v1.Control.Record:output_type -> fleetwave.v1.Done
+	87,  // 298: fleetwave.v1.Status.GetStatus:output_type -> fleetwave.v1.StatusResponse
+	87,  // 299: fleetwave.v1.Status.WatchStatus:output_type -> fleetwave.v1.StatusResponse
+	108, // 300: fleetwave.v1.Membership.Enrol:output_type -> fleetwave.v1.Credentials
+	183, // 301: fleetwave.v1.Membership.ListProviders:output_type -> fleetwave.v1.ListProvidersResponse
+	108, // 302: fleetwave.v1.Membership.SignIn:output_type -> fleetwave.v1.Credentials
+	108, // 303: fleetwave.v1.Membership.Renew:output_type -> fleetwave.v1.Credentials
+	143, // 304: fleetwave.v1.Membership.GetRoster:output_type -> fleetwave.v1.Signed
+	16,  // 305: fleetwave.v1.Membership.FetchSecrets:output_type -> fleetwave.v1.FetchSecretsResponse
+	4,   // 306: fleetwave.v1.Membership.Leave:output_type -> fleetwave.v1.Done
+	106, // 307: fleetwave.v1.Membership.Introduce:output_type -> fleetwave.v1.IntroduceResponse
+	4,   // 308: fleetwave.v1.Building.ObserveCommits:output_type -> fleetwave.v1.Done
+	114, // 309: fleetwave.v1.Building.ClaimCommit:output_type -> fleetwave.v1.ClaimCommitResponse
+	120, // 310: fleetwave.v1.Building.ExtendClaim:output_type -> fleetwave.v1.ExtendClaimResponse
+	4,   // 311: fleetwave.v1.Building.FinishCommit:output_type -> fleetwave.v1.Done
+	117, // 312: fleetwave.v1.Building.ClaimRevert:output_type -> fleetwave.v1.RevertJob
+	4,   // 313: fleetwave.v1.Building.FinishRevert:output_type -> fleetwave.v1.Done
+	4,   // 314: fleetwave.v1.Building.ReportTryout:output_type -> fleetwave.v1.Done
+	4,   // 315: fleetwave.v1.Building.ReportHotfix:output_type -> fleetwave.v1.Done
+	233, // [233:316] is the sub-list for method output_type
+	150, // [150:233] is the sub-list for method input_type
+	150, // [150:150] is the sub-list for extension type_name
+	150, // [150:150] is the sub-list for extension extendee
+	0,   // [0:150] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -12328,6 +12379,7 @@ func file_control_proto_init() {
 	file_once_proto_init()
 	file_after_proto_init()
 	file_commitstate_proto_init()
+	file_data_proto_init()
 	file_access_proto_init()
 	file_shards_proto_init()
 	file_events_proto_init()
@@ -12346,6 +12398,7 @@ func file_control_proto_init() {
 		(*FindTargetRequest_Thaw)(nil),
 		(*FindTargetRequest_LiftBar)(nil),
 	}
+	file_control_proto_msgTypes[103].OneofWrappers = []any{}
 	file_control_proto_msgTypes[108].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

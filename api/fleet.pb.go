@@ -1272,8 +1272,10 @@ type Node struct {
 	Drain *HostDrain `protobuf:"bytes,10500,opt,name=drain,proto3" json:"drain,omitempty"`
 	// The changes to its labels that have been ordered since a restore, if its certificate may have newer labels than its record had then.
 	LabelsSinceLoss *LabelChanges `protobuf:"bytes,12100,opt,name=labels_since_loss,json=labelsSinceLoss,proto3" json:"labels_since_loss,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For a host: the IP address on which its services listen, if that is only one. Certificates have it too.
+	Bind          string `protobuf:"bytes,13800,opt,name=bind,proto3" json:"bind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -1465,6 +1467,13 @@ func (x *Node) GetLabelsSinceLoss() *LabelChanges {
 		return x.LabelsSinceLoss
 	}
 	return nil
+}
+
+func (x *Node) GetBind() string {
+	if x != nil {
+		return x.Bind
+	}
+	return ""
 }
 
 type Scope struct {
@@ -4529,7 +4538,9 @@ type Release struct {
 	Without   []string `protobuf:"bytes,20,rep,name=without,proto3" json:"without,omitempty"`
 	BuiltFrom string   `protobuf:"bytes,21,opt,name=built_from,json=builtFrom,proto3" json:"built_from,omitempty"`
 	// For people: the commit of the hotfix that it was built from, which is none of the branch's.
-	HotfixCommit  string `protobuf:"bytes,10400,opt,name=hotfix_commit,json=hotfixCommit,proto3" json:"hotfix_commit,omitempty"`
+	HotfixCommit string `protobuf:"bytes,10400,opt,name=hotfix_commit,json=hotfixCommit,proto3" json:"hotfix_commit,omitempty"`
+	// For a member of a family: the shipment that has brought its build.
+	Shipment      *Shipment `protobuf:"bytes,13800,opt,name=shipment,proto3" json:"shipment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4653,6 +4664,13 @@ func (x *Release) GetHotfixCommit() string {
 		return x.HotfixCommit
 	}
 	return ""
+}
+
+func (x *Release) GetShipment() *Shipment {
+	if x != nil {
+		return x.Shipment
+	}
+	return nil
 }
 
 // A build to fetch ahead of need.
@@ -8492,7 +8510,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\tExclusion\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x124\n" +
-	"\x04ends\x18\x03 \x01(\x0e2 .fleetwave.v1.Node.ExclusionEndsR\x04ends\"\x97\b\n" +
+	"\x04ends\x18\x03 \x01(\x0e2 .fleetwave.v1.Node.ExclusionEndsR\x04ends\"\xac\b\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x12.fleetwave.v1.RoleR\x04role\x12\x16\n" +
@@ -8524,7 +8542,8 @@ const file_fleet_proto_rawDesc = "" +
 	"key_serial\x18\x17 \x01(\x04R\tkeySerial\x12&\n" +
 	"\x0elabels_version\x18\xc4\x04 \x01(\x04R\rlabelsVersion\x12.\n" +
 	"\x05drain\x18\x84R \x01(\v2\x17.fleetwave.v1.HostDrainR\x05drain\x12G\n" +
-	"\x11labels_since_loss\x18\xc4^ \x01(\v2\x1a.fleetwave.v1.LabelChangesR\x0flabelsSinceLoss\x1a9\n" +
+	"\x11labels_since_loss\x18\xc4^ \x01(\v2\x1a.fleetwave.v1.LabelChangesR\x0flabelsSinceLoss\x12\x13\n" +
+	"\x04bind\x18\xe8k \x01(\tR\x04bind\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"o\n" +
@@ -8908,7 +8927,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x15READINESS_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13READINESS_NOT_READY\x10\x01\x12\x13\n" +
 	"\x0fREADINESS_READY\x10\x02\x12\x15\n" +
-	"\x11READINESS_UNKNOWN\x10\x03\"\x9d\x03\n" +
+	"\x11READINESS_UNKNOWN\x10\x03\"\xd2\x03\n" +
 	"\aRelease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12#\n" +
@@ -8925,7 +8944,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\awithout\x18\x14 \x03(\tR\awithout\x12\x1d\n" +
 	"\n" +
 	"built_from\x18\x15 \x01(\tR\tbuiltFrom\x12$\n" +
-	"\rhotfix_commit\x18\xa0Q \x01(\tR\fhotfixCommit\"\xc0\x02\n" +
+	"\rhotfix_commit\x18\xa0Q \x01(\tR\fhotfixCommit\x123\n" +
+	"\bshipment\x18\xe8k \x01(\v2\x16.fleetwave.v1.ShipmentR\bshipment\"\xc0\x02\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x1d\n" +
 	"\n" +
@@ -9517,15 +9537,16 @@ var file_fleet_proto_goTypes = []any{
 	(*Family)(nil),          // 97: fleetwave.v1.Family
 	(*TryPolicy)(nil),       // 98: fleetwave.v1.TryPolicy
 	(*Advertise)(nil),       // 99: fleetwave.v1.Advertise
-	(*SingleRun)(nil),       // 100: fleetwave.v1.SingleRun
-	(*Deferral)(nil),        // 101: fleetwave.v1.Deferral
-	(*AskedTurns)(nil),      // 102: fleetwave.v1.AskedTurns
-	(*Tryout)(nil),          // 103: fleetwave.v1.Tryout
-	(*Awaited)(nil),         // 104: fleetwave.v1.Awaited
-	(*Waiver)(nil),          // 105: fleetwave.v1.Waiver
-	(RunDoubt)(0),           // 106: fleetwave.v1.RunDoubt
-	(*CommitState)(nil),     // 107: fleetwave.v1.CommitState
-	(*Read)(nil),            // 108: fleetwave.v1.Read
+	(*Shipment)(nil),        // 100: fleetwave.v1.Shipment
+	(*SingleRun)(nil),       // 101: fleetwave.v1.SingleRun
+	(*Deferral)(nil),        // 102: fleetwave.v1.Deferral
+	(*AskedTurns)(nil),      // 103: fleetwave.v1.AskedTurns
+	(*Tryout)(nil),          // 104: fleetwave.v1.Tryout
+	(*Awaited)(nil),         // 105: fleetwave.v1.Awaited
+	(*Waiver)(nil),          // 106: fleetwave.v1.Waiver
+	(RunDoubt)(0),           // 107: fleetwave.v1.RunDoubt
+	(*CommitState)(nil),     // 108: fleetwave.v1.CommitState
+	(*Read)(nil),            // 109: fleetwave.v1.Read
 }
 var file_fleet_proto_depIdxs = []int32{
 	3,   // 0: fleetwave.v1.Exclusion.ends:type_name -> fleetwave.v1.Node.ExclusionEnds
@@ -9603,111 +9624,112 @@ var file_fleet_proto_depIdxs = []int32{
 	73,  // 72: fleetwave.v1.Build.trees:type_name -> fleetwave.v1.Tree
 	11,  // 73: fleetwave.v1.Build.readiness:type_name -> fleetwave.v1.Build.Readiness
 	35,  // 74: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	12,  // 75: fleetwave.v1.Stage.priority:type_name -> fleetwave.v1.Stage.Priority
-	100, // 76: fleetwave.v1.Goal.single_run:type_name -> fleetwave.v1.SingleRun
-	41,  // 77: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	57,  // 78: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
-	53,  // 79: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
-	53,  // 80: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	94,  // 81: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
-	54,  // 82: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
-	35,  // 83: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
-	49,  // 84: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	56,  // 85: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
-	43,  // 86: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
-	101, // 87: fleetwave.v1.Goal.deferral:type_name -> fleetwave.v1.Deferral
-	102, // 88: fleetwave.v1.Goal.asked_turns:type_name -> fleetwave.v1.AskedTurns
-	53,  // 89: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	53,  // 90: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	54,  // 91: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	58,  // 92: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	53,  // 93: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	53,  // 94: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	53,  // 95: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	53,  // 96: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	43,  // 97: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	19,  // 98: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	62,  // 99: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	63,  // 100: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	68,  // 101: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	61,  // 102: fleetwave.v1.Rollout.host_notes:type_name -> fleetwave.v1.HostNotes
-	19,  // 103: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	19,  // 104: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,   // 105: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,   // 106: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	19,  // 107: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	19,  // 108: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	67,  // 109: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	13,  // 110: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
-	19,  // 111: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
-	19,  // 112: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
-	60,  // 113: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	48,  // 114: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	72,  // 115: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	72,  // 116: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	64,  // 117: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
-	66,  // 118: fleetwave.v1.Notification.pin:type_name -> fleetwave.v1.PinStatus
-	103, // 119: fleetwave.v1.Notification.tryout:type_name -> fleetwave.v1.Tryout
-	19,  // 120: fleetwave.v1.PinStatus.since:type_name -> fleetwave.v1.Stamp
-	19,  // 121: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	19,  // 122: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	19,  // 123: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	19,  // 124: fleetwave.v1.Revert.last_refused:type_name -> fleetwave.v1.Stamp
-	70,  // 125: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
-	14,  // 126: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
-	19,  // 127: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
-	19,  // 128: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	19,  // 129: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	19,  // 130: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	69,  // 131: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	71,  // 132: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
-	72,  // 133: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	19,  // 134: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	48,  // 135: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	74,  // 136: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
-	77,  // 137: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
-	78,  // 138: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
-	104, // 139: fleetwave.v1.Commit.awaited:type_name -> fleetwave.v1.Awaited
-	19,  // 140: fleetwave.v1.Commit.let_through:type_name -> fleetwave.v1.Stamp
-	105, // 141: fleetwave.v1.Commit.waiver:type_name -> fleetwave.v1.Waiver
-	106, // 142: fleetwave.v1.Commit.run_doubt:type_name -> fleetwave.v1.RunDoubt
-	71,  // 143: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
-	19,  // 144: fleetwave.v1.Commit.probe_excused:type_name -> fleetwave.v1.Stamp
-	107, // 145: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
-	19,  // 146: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
-	19,  // 147: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
-	19,  // 148: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
-	76,  // 149: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
-	76,  // 150: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
-	76,  // 151: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
-	75,  // 152: fleetwave.v1.Trial.hearing:type_name -> fleetwave.v1.Hearing
-	76,  // 153: fleetwave.v1.Hearing.open:type_name -> fleetwave.v1.Round
-	76,  // 154: fleetwave.v1.Hearing.lost:type_name -> fleetwave.v1.Round
-	19,  // 155: fleetwave.v1.Hearing.last_setback:type_name -> fleetwave.v1.Stamp
-	95,  // 156: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
-	95,  // 157: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
-	19,  // 158: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
-	19,  // 159: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
-	19,  // 160: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
-	15,  // 161: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
-	95,  // 162: fleetwave.v1.Round.repeat:type_name -> fleetwave.v1.Round.Side
-	16,  // 163: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
-	17,  // 164: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
-	19,  // 165: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
-	0,   // 166: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	39,  // 167: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	108, // 168: fleetwave.v1.Run.ReadsEntry.value:type_name -> fleetwave.v1.Read
-	36,  // 169: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	39,  // 170: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	42,  // 171: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	44,  // 172: fleetwave.v1.Policy.MaxUnavailablePerEntry.value:type_name -> fleetwave.v1.Amount
-	73,  // 173: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
-	10,  // 174: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	175, // [175:175] is the sub-list for method output_type
-	175, // [175:175] is the sub-list for method input_type
-	175, // [175:175] is the sub-list for extension type_name
-	175, // [175:175] is the sub-list for extension extendee
-	0,   // [0:175] is the sub-list for field type_name
+	100, // 75: fleetwave.v1.Release.shipment:type_name -> fleetwave.v1.Shipment
+	12,  // 76: fleetwave.v1.Stage.priority:type_name -> fleetwave.v1.Stage.Priority
+	101, // 77: fleetwave.v1.Goal.single_run:type_name -> fleetwave.v1.SingleRun
+	41,  // 78: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
+	57,  // 79: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	53,  // 80: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
+	53,  // 81: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
+	94,  // 82: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	54,  // 83: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
+	35,  // 84: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
+	49,  // 85: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
+	56,  // 86: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
+	43,  // 87: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
+	102, // 88: fleetwave.v1.Goal.deferral:type_name -> fleetwave.v1.Deferral
+	103, // 89: fleetwave.v1.Goal.asked_turns:type_name -> fleetwave.v1.AskedTurns
+	53,  // 90: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	53,  // 91: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	54,  // 92: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	58,  // 93: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	53,  // 94: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	53,  // 95: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	53,  // 96: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	53,  // 97: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	43,  // 98: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	19,  // 99: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	62,  // 100: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	63,  // 101: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	68,  // 102: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	61,  // 103: fleetwave.v1.Rollout.host_notes:type_name -> fleetwave.v1.HostNotes
+	19,  // 104: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	19,  // 105: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,   // 106: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,   // 107: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	19,  // 108: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	19,  // 109: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	67,  // 110: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	13,  // 111: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
+	19,  // 112: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
+	19,  // 113: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
+	60,  // 114: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	48,  // 115: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	72,  // 116: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	72,  // 117: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	64,  // 118: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
+	66,  // 119: fleetwave.v1.Notification.pin:type_name -> fleetwave.v1.PinStatus
+	104, // 120: fleetwave.v1.Notification.tryout:type_name -> fleetwave.v1.Tryout
+	19,  // 121: fleetwave.v1.PinStatus.since:type_name -> fleetwave.v1.Stamp
+	19,  // 122: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	19,  // 123: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	19,  // 124: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	19,  // 125: fleetwave.v1.Revert.last_refused:type_name -> fleetwave.v1.Stamp
+	70,  // 126: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
+	14,  // 127: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
+	19,  // 128: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	19,  // 129: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	19,  // 130: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	19,  // 131: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	69,  // 132: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	71,  // 133: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	72,  // 134: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	19,  // 135: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	48,  // 136: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	74,  // 137: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
+	77,  // 138: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
+	78,  // 139: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
+	105, // 140: fleetwave.v1.Commit.awaited:type_name -> fleetwave.v1.Awaited
+	19,  // 141: fleetwave.v1.Commit.let_through:type_name -> fleetwave.v1.Stamp
+	106, // 142: fleetwave.v1.Commit.waiver:type_name -> fleetwave.v1.Waiver
+	107, // 143: fleetwave.v1.Commit.run_doubt:type_name -> fleetwave.v1.RunDoubt
+	71,  // 144: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
+	19,  // 145: fleetwave.v1.Commit.probe_excused:type_name -> fleetwave.v1.Stamp
+	108, // 146: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
+	19,  // 147: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
+	19,  // 148: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
+	19,  // 149: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
+	76,  // 150: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
+	76,  // 151: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
+	76,  // 152: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
+	75,  // 153: fleetwave.v1.Trial.hearing:type_name -> fleetwave.v1.Hearing
+	76,  // 154: fleetwave.v1.Hearing.open:type_name -> fleetwave.v1.Round
+	76,  // 155: fleetwave.v1.Hearing.lost:type_name -> fleetwave.v1.Round
+	19,  // 156: fleetwave.v1.Hearing.last_setback:type_name -> fleetwave.v1.Stamp
+	95,  // 157: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
+	95,  // 158: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
+	19,  // 159: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
+	19,  // 160: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
+	19,  // 161: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
+	15,  // 162: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
+	95,  // 163: fleetwave.v1.Round.repeat:type_name -> fleetwave.v1.Round.Side
+	16,  // 164: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
+	17,  // 165: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
+	19,  // 166: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
+	0,   // 167: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	39,  // 168: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	109, // 169: fleetwave.v1.Run.ReadsEntry.value:type_name -> fleetwave.v1.Read
+	36,  // 170: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	39,  // 171: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	42,  // 172: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	44,  // 173: fleetwave.v1.Policy.MaxUnavailablePerEntry.value:type_name -> fleetwave.v1.Amount
+	73,  // 174: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
+	10,  // 175: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	176, // [176:176] is the sub-list for method output_type
+	176, // [176:176] is the sub-list for method input_type
+	176, // [176:176] is the sub-list for extension type_name
+	176, // [176:176] is the sub-list for extension extendee
+	0,   // [0:176] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }

@@ -15,6 +15,7 @@ difference, once. `rollback --dry-run` prints those lines, and the page shows th
 The hosts that go back are read from the recalls that the order makes, less the drained ones, so the count has no rule of its own.
 A preview that is refused disables the order, and shows the refusal with its advice.
 
-**A wrong guess.** The first test had a hotfix, a pin and a tryout go in one rollback. A tryout is refused while a hotfix is live, so that cannot happen.
+**Wrong guesses.** The first test had a hotfix, a pin and a tryout go in one rollback. A tryout is refused while a hotfix is live, so that cannot happen.
+The first preview looked for a change in a tryout's state, and the browser test showed none: that state changes only once the ending has been confirmed.
 
 **What is left.** The page still chooses by itself which rollout its button names, and words the orders that undo nothing, such as a pause or a freeze.

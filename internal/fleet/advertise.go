@@ -47,13 +47,34 @@ func RejoinTime(run *api.Run) time.Duration {
 	return ListingDelay + Millis(run.Advertise.LeadMs)
 }
 
+// BindOf returns Node.bind for a host with this address and this --bind. It is empty if the address says as much. It is also empty for a
+// loopback address of a host that is reached from elsewhere, since that would lead a balancer to its own machine.
+func BindOf(address, bind string) string {
+	name, _, _ := net.SplitHostPort(address)
+	advertised, ip := net.ParseIP(name), net.ParseIP(bind)
+	if ip == nil || ip.IsUnspecified() || ip.Equal(advertised) || ip.IsLoopback() && !advertised.IsLoopback() {
+		return ""
+	}
+	return ip.String()
+}
+
+// CheckBind refuses a Node.bind that is neither empty nor an IP address.
+func CheckBind(bind string) error {
+	if bind != "" && net.ParseIP(bind) == nil {
+		return fmt.Errorf("--bind is %.100q, and must be an IP address", bind)
+	}
+	return nil
+}
+
 // ClientAddress returns where clients reach a service on a host. It is empty if the service has no clients.
 func ClientAddress(run *api.Run, host *api.Node) string {
 	name, port, err := net.SplitHostPort(run.GetListen())
 	if err != nil {
 		return ""
 	}
-	if name == "" || net.ParseIP(name).IsUnspecified() {
+	if name == "" && host.Bind != "" {
+		name = host.Bind
+	} else if name == "" || net.ParseIP(name).IsUnspecified() {
 		name, _, _ = net.SplitHostPort(host.Address)
 	}
 	return net.JoinHostPort(name, port)

@@ -214,6 +214,44 @@ func checkRead(key string, read *api.Read, run *api.Run) error {
 	return errors.Join(problems...)
 }
 
+// These end the messages of CheckSourceOfRead.
+var (
+	ErrDataNotApplied = errors.New("apply the data service before the program that reads it")
+	ErrNoReader       = errors.New("add it to the readers in that service's file")
+)
+
+// CheckSourceOfRead refuses an entry of a program's run.reads that no data service satisfies. The services must include any that it may mean.
+func CheckSourceOfRead(reader, name string, read *api.Read, services []*api.Service) error {
+	var named *api.Service
+	var members []*api.Service
+	for _, s := range services {
+		if s.Name == read.Service {
+			named = s
+		} else if s.GetFamily().GetName() == read.Service {
+			members = append(members, s)
+		}
+	}
+	switch {
+	case read.By != "" && len(members) == 0:
+		return fmt.Errorf("run.reads.%s: no data service %s has been declared with for_each: %w", name, read.Service, ErrDataNotApplied)
+	case read.By != "":
+	case named == nil && len(members) > 0:
+		return fmt.Errorf("run.reads.%s: there is one %s for each %s: add `by: %[3]s`", name, read.Service, members[0].Family.Label)
+	case !IsDataService(named.GetRun()):
+		return fmt.Errorf("run.reads.%s: there is no data service %s: %w", name, read.Service, ErrDataNotApplied)
+	default:
+		members = []*api.Service{named}
+	}
+	for _, data := range members {
+		if read.By != "" && data.Family.Label != read.By {
+			return fmt.Errorf("run.reads.%s.by is %s, but there is one %s for each %s", name, read.By, read.Service, data.Family.Label)
+		} else if !slices.Contains(data.Run.Readers, reader) {
+			return fmt.Errorf("run.reads.%s: %s may not read %s: %w", name, reader, data.Name, ErrNoReader)
+		}
+	}
+	return nil
+}
+
 // checkConfirmCommands is part of CheckInput.
 func checkConfirmCommands(run *api.Run) (problems error) {
 	for _, name := range ReadNames(run) {

@@ -16,6 +16,7 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/support/clock"
 	"github.com/fleetwave/fleetwave/internal/transport/rights"
+	"github.com/fleetwave/fleetwave/internal/transport/wire"
 )
 
 const (
@@ -135,7 +136,7 @@ func (c control) askRelays(ctx context.Context, found *eventsRead, after *api.Ev
 		asking.Go(func() {
 			ask := fleet.ShallowCopy(found.ask)
 			ask.HeardAfterMs, ask.NowUnixMs = after.GetRelays()[relay.Name], clock.Wall().UnixMilli()
-			events := apiconnect.NewRelayEventsClient(c.toRelays, "https://"+relay.Address, connect.WithReadMaxBytes(2*maxRelayBytes))
+			events := apiconnect.NewRelayEventsClient(wire.AnsweredBy(relay, c.toRelays), "https://"+relay.Address, connect.WithReadMaxBytes(2*maxRelayBytes))
 			answers[i].answer, _ = events.ListHostEvents(ctx, ask) // The answer names the relays that are missing.
 		})
 	}

@@ -142,10 +142,14 @@ func (m membership) Renew(ctx context.Context, req *api.RenewRequest) (*api.Cred
 			return n, t.state.DecidedIndex(), nil
 		}
 	})
-	if err == nil && req.Address != "" && req.Address != n.Address && who.Role != api.Role_ROLE_UNSPECIFIED {
-		n = proto.CloneOf(n)
-		n.Address = req.Address
-		err = t.move(ctx, n)
+	if err == nil && who.Role != api.Role_ROLE_UNSPECIFIED {
+		moved := proto.CloneOf(n)
+		if moved.Address = cmp.Or(req.Address, n.Address); req.Bind != nil && n.Role == api.Role_ROLE_HOST {
+			moved.Bind = *req.Bind
+		}
+		if moved.Address != n.Address || moved.Bind != n.Bind {
+			n, err = moved, t.move(ctx, moved)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -214,7 +218,7 @@ func (c *controller) lapsedAdmin(who *api.Node) *api.Node {
 	return nil
 }
 
-// move records a node's new address.
+// move records a node's new addresses.
 func (t *term) move(ctx context.Context, n *api.Node) error {
 	if err := fleet.CheckNode(n); err != nil {
 		return wire.Refusal(connect.CodeInvalidArgument, err)
@@ -229,7 +233,7 @@ func (t *term) move(ctx context.Context, n *api.Node) error {
 		return wire.Refusal(connect.CodeResourceExhausted,
 			fmt.Errorf("%s has changed its address too often: wait %v", n.Name, moveEvery))
 	}
-	_, err := t.order(ctx, &api.Command{Kind: &api.Command_MoveNode{MoveNode: &api.Node{Name: n.Name, Address: n.Address}}})
+	_, err := t.order(ctx, &api.Command{Kind: &api.Command_MoveNode{MoveNode: &api.Node{Name: n.Name, Address: n.Address, Bind: n.Bind}}})
 	return err
 }
 

@@ -126,7 +126,11 @@ func (m membership) askProvider(ctx context.Context, access *api.Access, req *ap
 		return account, nil, nil, err
 	}
 	session.RefreshToken = tokens.Refresh
-	account, provider, err = m.idTokens.Verify(ctx, access.Providers[i:i+1], tokens.ID)
+	if tokens.Account != nil {
+		account, provider = *tokens.Account, access.Providers[i]
+	} else {
+		account, provider, err = m.idTokens.Verify(ctx, access.Providers[i:i+1], tokens.ID)
+	}
 	if err == nil && account.User != session.User {
 		err = fmt.Errorf("%s now knows this session as %.200q", provider.Name, account.User)
 	}

@@ -29,9 +29,11 @@ var gitLabStates = map[state]gitlab.BuildStateValue{
 }
 
 func (g gitLab) setStatus(ctx context.Context, commit string, s status) error {
+	// GitLab puts a status into the pipeline that has this ref and the commit, and makes one if there is none.
+	ref := cmp.Or(strings.TrimPrefix(strings.TrimPrefix(s.ref, "refs/heads/"), "refs/tags/"), g.src.Branch)
 	set := func(to state) error {
 		_, _, err := g.api.Commits.SetCommitStatus(g.project, commit, &gitlab.SetCommitStatusOptions{
-			State: gitLabStates[to], Ref: &g.src.Branch, Name: &s.name, Description: &s.description, TargetURL: unlessEmpty(s.link),
+			State: gitLabStates[to], Ref: &ref, Name: &s.name, Description: &s.description, TargetURL: unlessEmpty(s.link),
 		}, gitlab.WithContext(ctx))
 		return err
 	}

@@ -34,6 +34,8 @@ func (s state) final() bool { return s >= succeeded }
 type status struct {
 	state                   state
 	name, description, link string
+	// ref is the branch, tag or other ref that the commit is on. It is empty for the service's own branch.
+	ref string
 	// underWay means that the commit goes on even if the service has left its branch.
 	underWay bool
 }

@@ -39,7 +39,7 @@ func (r *Reporter) lookAtTryouts(svc *api.ServiceRecord) {
 
 // statusOfTryout never uses the outcome. That quotes what programs and builds have printed, which is not for everybody who can read the repository.
 func statusOfTryout(service string, t *api.Tryout, dashboard string) status {
-	s, hosts := status{name: statusName(service) + "/try"}, fmt.Sprintf("%d hosts", len(t.Hosts))
+	s, hosts := status{name: statusName(service) + "/try", ref: t.Ref}, fmt.Sprintf("%d hosts", len(t.Hosts))
 	if len(t.Hosts) == 1 {
 		hosts = "1 host"
 	}

@@ -27,7 +27,7 @@ func (reg *Registry) ForgottenHost(who *api.Node) *api.Node {
 		return nil
 	}
 	return &api.Node{
-		Name: who.Name, Role: who.Role, Region: who.Region, Rack: who.Rack, Address: who.Address, Number: who.Number,
+		Name: who.Name, Role: who.Role, Region: who.Region, Rack: who.Rack, Address: who.Address, Bind: who.Bind, Number: who.Number,
 		Labels: who.Labels, LabelsVersion: who.LabelsVersion, PublicKey: who.PublicKey, KeySerial: serial,
 		ExcludedBecause: old.GetExcludedBecause(), ExclusionEnds: old.GetExclusionEnds(), ExcludedBy: old.GetExcludedBy(), Exclusions: old.GetExclusions(),
 		Drain:   old.GetDrain(),

@@ -201,10 +201,10 @@ func (reg Editor) moveNode(moved *api.Node) error {
 	if n == nil {
 		return rejection.NotFoundf("no node is called %s", moved.GetName())
 	}
-	if err := fleet.CheckAddress(moved.Address); err != nil {
+	if err := cmp.Or(fleet.CheckAddress(moved.Address), fleet.CheckBind(moved.Bind)); err != nil {
 		return rejection.Invalidf("%v", err)
 	}
-	n.Address = moved.Address
+	n.Address, n.Bind = moved.Address, moved.Bind
 	reg.putNode(n)
 	return nil
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -129,27 +130,22 @@ func (s nodeEffects) CheckDataToReturnTo(service string, earlier, present *api.R
 }
 
 func (s *State) checkRead(reader, name string, read *api.Read) error {
-	const applyFirst = "apply the data service before the program that reads it"
-	named, members := s.services[read.Service], s.family(read.Service)
-	switch {
-	case read.By != "" && len(members) == 0:
-		return rejection.NotFoundf("run.reads.%s: no data service %s has been declared with for_each: %s", name, read.Service, applyFirst)
-	case read.By != "":
-	case (named == nil || named.Deleted) && len(members) > 0:
-		return rejection.Invalidf("run.reads.%s: there is one %s for each %s: add `by: %[3]s`", name, read.Service, members[0].Spec.Family.Label)
-	case named == nil || named.Deleted || !fleet.IsDataService(named.Spec.Run):
-		return rejection.NotFoundf("run.reads.%s: there is no data service %s: %s", name, read.Service, applyFirst)
-	default:
-		members = []*Service{named}
-	}
-	for _, data := range members {
-		if read.By != "" && data.Spec.Family.Label != read.By {
-			return rejection.Invalidf("run.reads.%s.by is %s, but there is one %s for each %s", name, read.By, read.Service, data.Spec.Family.Label)
-		} else if !slices.Contains(data.Spec.Run.Readers, reader) {
-			return rejection.Conflictf("run.reads.%s: %s may not read %s: add it to the readers in that service's file", name, reader, data.Name())
+	var candidates []*api.Service
+	for _, svc := range append(s.family(read.Service), s.services[read.Service]) {
+		if svc != nil && !svc.Deleted {
+			candidates = append(candidates, svc.Spec)
 		}
 	}
-	return nil
+	switch err := fleet.CheckSourceOfRead(reader, name, read, candidates); {
+	case err == nil:
+		return nil
+	case errors.Is(err, fleet.ErrDataNotApplied):
+		return rejection.NotFoundf("%v", err)
+	case errors.Is(err, fleet.ErrNoReader):
+		return rejection.Conflictf("%v", err)
+	default:
+		return rejection.Invalidf("%v", err)
+	}
 }
 
 // family returns the data services that were declared under a name with for_each.

@@ -165,7 +165,9 @@ func (s *State) changeBetween(before, after *Service) *api.RollbackPreview_Servi
 func addWhoGoesBack(change *api.RollbackPreview_Service, before, after *Service) {
 	recalled := roaring.New()
 	for _, recall := range after.Recalls {
-		if !slices.ContainsFunc(before.Recalls, func(old *api.Recall) bool { return old.Rollout == recall.Rollout && old.DueFleetMs == recall.DueFleetMs }) {
+		if !slices.ContainsFunc(before.Recalls, func(old *api.Recall) bool {
+			return old.Rollout == recall.Rollout && old.DueFleetMs == recall.DueFleetMs
+		}) {
 			recalled.Or(fleet.Hosts(recall.Hosts))
 		}
 	}
@@ -191,7 +193,7 @@ func (s *State) addWhatEnds(change *api.RollbackPreview_Service, before, after *
 	}
 	change.MovedPins = fleet.FirstNames(s.HostNames(moved))
 	for _, record := range before.Tryouts {
-		if now := after.Tryout(record.Tryout.Id); !fleet.TryoutHasEnded(record.Tryout) && (now == nil || fleet.TryoutHasEnded(now.Tryout)) {
+		if goesOn(record) && !goesOn(after.Tryout(record.Tryout.Id)) {
 			change.EndedTryouts = append(change.EndedTryouts, record.Tryout.Ref)
 		}
 	}
@@ -211,4 +213,9 @@ func (s *State) addWhatEnds(change *api.RollbackPreview_Service, before, after *
 	if run := before.PermittedRun(); run != nil && after.PermittedRun() == nil {
 		change.StopsRunOn = run.Host
 	}
+}
+
+// goesOn reports whether a tryout, which may be nil, has not been ended. Its state shows an ending only once that has been confirmed.
+func goesOn(t *api.TryoutRecord) bool {
+	return t != nil && !fleet.TryoutHasEnded(t.Tryout) && !slices.ContainsFunc(t.Track.GetRollouts(), func(r *api.Rollout) bool { return r.Ending != nil })
 }

@@ -204,7 +204,7 @@ func readLog(ctx context.Context, id *identity.Identity, store *api.Node, req *a
 }
 
 func dialLogs(id *identity.Identity, store *api.Node) (logs apiconnect.BuildLogsClient, hangUp func()) {
-	client := wire.HTTPClient(id, api.Role_ROLE_STORE)
+	client := wire.HTTPClientOf(id, store)
 	limit := connect.WithReadMaxBytes(fleet.MaxRequestBytes)
 	return apiconnect.NewBuildLogsClient(client, "https://"+store.Address, limit), client.CloseIdleConnections
 }

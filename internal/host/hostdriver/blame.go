@@ -3,6 +3,7 @@ package hostdriver
 import (
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -118,11 +119,20 @@ func (a *Agent) noteFailureToLoad(reader *service, p *api.Program, now time.Dura
 		switch offer, data := a.offerTo(reader.name, v.Service), a.service(v.Service); {
 		case !offer.IsIn(p, v) || !offer.Data.OnTrial(v.Release):
 		case !reader.machine.OnTrial(p.Release):
-			data.data.fail(now, fmt.Sprintf("was not loaded by %s, which %s", reader.name, v.Failure))
+			data.data.fail(now, fmt.Sprintf("was not loaded by %s, which %s", reader.name, withoutQuotations(v.Failure)))
 		case reader.machine.RunsAlone(p.Release) && p.Phase == api.Program_PHASE_SERVING && !data.data.standsAside:
 			a.setAsideUntilEnding(reader, p.Release, data, now)
 		}
 	}
+}
+
+// quotation matches what %q has written, even if its end has been cut off.
+var quotation = regexp.MustCompile(`"(\\.|[^"\\])*("|\\?$)`)
+
+// withoutQuotations takes out of a reader's failure all that the program has printed or answered, which supervisors always quote. The
+// rest goes into the data service's record, whose viewers may have no role for the reader.
+func withoutQuotations(failure string) string {
+	return quotation.ReplaceAllLiteralString(failure, `"..."`)
 }
 
 // setAsideUntilEnding keeps some data from a reader until the rollout of that reader's candidate has ended.
@@ -140,7 +150,7 @@ func (a *Agent) assignFailure(reader *service, p *api.Program, now time.Duration
 	if isStale {
 		return true
 	}
-	why := fmt.Sprintf("was in use when %s failed: that %s", reader.name, p.Why)
+	why := fmt.Sprintf("was in use when %s failed: that %s", reader.name, withoutQuotations(p.Why))
 	_, isCleared := reader.blame.cleared[p.Release.Rollout]
 	if len(suspects) == 0 || len(suspects) == 1 && suspects[0].service == reader && isCleared {
 		a.failFallbacks(reader, p, now, why)

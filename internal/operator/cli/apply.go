@@ -84,7 +84,7 @@ func (a *app) applyCommand() *cobra.Command {
 			applications[i].key = ownKey
 		}
 		if len(services) > 1 && !applications[0].repeated {
-			if err := a.checkEarlierExist(ctx, services); err != nil {
+			if err := a.checkReferences(ctx, services); err != nil {
 				return refusedError(err)
 			}
 		}

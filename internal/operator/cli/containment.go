@@ -20,7 +20,7 @@ func (a *app) askContainment(ctx context.Context, nodes []*api.Node) ([]*api.Con
 	toHosts := wire.HTTPClient(a.id, api.Role_ROLE_HOST)
 	defer toHosts.CloseIdleConnections()
 	return probeAll(ctx, probeTimeout, nodes, func(ctx context.Context, n *api.Node) (*api.Containment, error) {
-		agent := apiconnect.NewHostClient(toHosts, "https://"+n.Address, connect.WithReadMaxBytes(fleet.MaxRequestBytes))
+		agent := apiconnect.NewHostClient(wire.AnsweredBy(n, toHosts), "https://"+n.Address, connect.WithReadMaxBytes(fleet.MaxRequestBytes))
 		return agent.GetContainment(ctx, &api.ContainmentRequest{})
 	})
 }

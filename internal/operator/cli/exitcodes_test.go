@@ -111,7 +111,10 @@ func (d *deletedService) GetService(context.Context, *api.GetServiceRequest) (*a
 func TestTheWaitForATryoutEndsWithItsService(t *testing.T) {
 	for _, await := range []func(context.Context, *app) error{
 		func(ctx context.Context, a *app) error { return a.followTryout(ctx, "web", "t1") },
-		func(ctx context.Context, a *app) error { _, err := a.awaitHotfix(ctx, &api.HotfixRequest{Service: "web"}); return err },
+		func(ctx context.Context, a *app) error {
+			_, err := a.awaitHotfix(ctx, &api.HotfixRequest{Service: "web"})
+			return err
+		},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -93,7 +93,7 @@ func (s *logSearch) ask(ctx context.Context, host *api.HostStatus) {
 	}
 	asking, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	http := wire.HTTPClient(s.id, api.Role_ROLE_HOST)
+	http := wire.HTTPClientOf(s.id, host.Node)
 	defer http.CloseIdleConnections()
 	agent := apiconnect.NewHostClient(http, "https://"+host.Node.Address, connect.WithReadMaxBytes(maxLogBytes))
 	answer, err := agent.SearchProgramLog(asking, s.request)
@@ -160,7 +160,7 @@ func someNames(names []string) string { return fleet.FirstNames(slices.Sorted(sl
 
 // followSearch prints the lines that match on one host after a position, which may be nil, until ctx ends. It outlasts a host that is away.
 func (l *programLogs) followSearch(ctx context.Context, host *api.Node, after *api.LogPosition) error {
-	agent := apiconnect.NewHostClient(l.http, "https://"+host.Address, connect.WithReadMaxBytes(maxLogBytes))
+	agent := apiconnect.NewHostClient(wire.AnsweredBy(host, l.http), "https://"+host.Address, connect.WithReadMaxBytes(maxLogBytes))
 	request := fleet.ShallowCopy(l.searchFor)
 	for reachable := true; wait.Sleep(ctx, logPollEvery); {
 		if request.After = after; after != nil {

@@ -46,7 +46,8 @@ func (a *app) nodeCommand(name string, role api.Role, short string, run func(con
 		token              string
 		verbose, enrolOnly bool
 	)
-	c := command(name, short, func(ctx context.Context, _ []string) (err error) {
+	var c *cobra.Command
+	c = command(name, short, func(ctx context.Context, _ []string) (err error) {
 		slog.SetDefault(a.newLogger(verbose))
 		token = cmp.Or(hideArgument(token), os.Getenv(tokenEnv))
 		os.Unsetenv(tokenEnv) // Programs and build commands must not inherit it.
@@ -105,6 +106,9 @@ func (a *app) nodeCommand(name string, role api.Role, short string, run func(con
 		}
 		n.log = slog.Default().With("node", n.id.Node().Name)
 		n.metrics.Add(measureNode(n.id))
+		if bind := c.Flags().Lookup("bind"); bind != nil {
+			n.id.AdvertiseBind(fleet.BindOf(cmp.Or(asked.Address, n.id.Node().Address), bind.Value.String()))
+		}
 		go client.KeepRenewed(ctx, n.id)
 		if err = run(ctx, n); ctx.Err() != nil && errors.Is(err, context.Canceled) {
 			return nil

@@ -39,6 +39,8 @@ type plan struct {
 	ExpectedMs int64 `json:"expected_ms"`
 	DeadlineMs int64 `json:"deadline_ms"`
 	StopFirst  bool  `json:"stop_first"`
+	// Readers is absent unless the service is data.
+	Readers []string `json:"readers,omitempty"`
 	// RevertsPerHour is zero unless culprits are reverted.
 	RevertsPerHour  uint32 `json:"reverts_per_hour,omitempty"`
 	ProposesReverts bool   `json:"proposes_reverts,omitempty"`
@@ -96,7 +98,7 @@ func (a *app) planCommand() *cobra.Command {
 			if err := a.connect(); err != nil {
 				return err
 			}
-			if err := a.checkEarlierExist(ctx, all); err != nil {
+			if err := a.checkReferences(ctx, all); err != nil {
 				return err
 			}
 			plans, err := a.planAll(ctx, services)
@@ -197,7 +199,8 @@ func makePlan(next *api.Service, current *api.GetServiceResponse, hosts []*api.H
 		BuildBytes:    current.GetGoal().GetStable().GetSizeBytes(),
 		DeadlineMs:    next.Policy.DeadlineMs,
 		EveryMs:       next.Policy.EveryMs,
-		StopFirst:     next.Run.Replace == api.Run_REPLACE_STOP_FIRST,
+		StopFirst:     next.Run.Replace == api.Run_REPLACE_STOP_FIRST && !fleet.IsDataService(next.Run),
+		Readers:       next.Run.Readers,
 	}
 	if traffic := next.Policy.Traffic; traffic.GetObserveOnly() {
 		p.Traffic = "observe"
@@ -356,6 +359,8 @@ func (a *app) printPlan(p *plan) {
 	}
 	if p.Once {
 		t.add("Runs", "each commit in its turn, at most once, on one of those hosts, and is stopped if it has not exited by the deadline")
+	} else if len(p.Readers) > 0 {
+		t.addf("Data for", "%s: a program is replaced for new data as its own run.replace says, unless its run.reads has it reload in place", strings.Join(p.Readers, ", "))
 	} else if p.StopFirst {
 		t.add("Replace", "stop-first: on each host the old program exits before the new one starts, and new clients wait")
 	} else {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -26,6 +27,16 @@ func TestAPlanNamesTheSectionThatChanges(t *testing.T) {
 		if !slices.Equal(p.Changes, []string{section}) {
 			t.Errorf("a change to %s is planned as changes to %q", section, p.Changes)
 		}
+	}
+}
+
+func TestAPlanOfDataStopsNoProgramFirst(t *testing.T) {
+	data := &api.Service{Name: "flags", Run: &api.Run{Readers: []string{"web"}}}
+	fleet.FillDefaults(data)
+	var said strings.Builder
+	p := makePlan(data, nil, nil, nil)
+	if (&app{stdout: &said}).printPlan(p); p.StopFirst || strings.Contains(said.String(), "-first") || !strings.Contains(said.String(), "Data for") {
+		t.Errorf("the plan is:\n%s", &said)
 	}
 }
 

@@ -195,7 +195,7 @@ func (l *programLogs) followAll(ctx context.Context, hosts []*api.HostStatus, fo
 
 // print prints the end of one host's log. With --follow it goes on until ctx ends, and outlasts a host that is away.
 func (l *programLogs) print(ctx context.Context, host *api.Node) error {
-	agent := apiconnect.NewHostClient(l.http, "https://"+host.Address, connect.WithReadMaxBytes(maxLogBytes))
+	agent := apiconnect.NewHostClient(wire.AnsweredBy(host, l.http), "https://"+host.Address, connect.WithReadMaxBytes(maxLogBytes))
 	request := &api.ProgramLogRequest{Service: l.program, MaxBytes: l.bytes}
 	var unfinishedLine []byte
 	for reachable := true; ; {

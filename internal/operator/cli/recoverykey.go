@@ -38,11 +38,12 @@ func (a *app) recoveryKeyCommand() *cobra.Command {
 }
 
 // recoveryKeyToSet saves a new key before the fleet is told of it. The repeat of an order finds that file, and sends the same key.
+// Any other order is refused, since the file may have the very key that is to be replaced.
 func (a *app) recoveryKeyToSet(file string) (public ed25519.PublicKey, made bool, err error) {
-	if key, err := identity.LoadRecoveryKey(file); err == nil && a.keyGiven {
+	if key, err := identity.LoadRecoveryKey(file); err == nil && identity.RecoveryKeyIsFor(file, a.key) {
 		return key.Public().(ed25519.PublicKey), false, nil
 	}
-	public, err = identity.NewRecoveryKey(file)
+	public, err = identity.NewRecoveryKey(file, a.key)
 	return public, true, err
 }
 

@@ -31,10 +31,9 @@ func TestARollbackNamesTheHotfixThePinAndTheTryoutThatGoWithIt(t *testing.T) {
 	c.Do(t, "where", git("rev-parse", "HEAD"), "--wait", "2m")
 	merge("Take cards", "echo two")
 	c.Do(t, "where", git("rev-parse", "HEAD"), "--wait", "2m")
-	c.once("pin", "shop", "eu-west-1", "--reason", "to profile it")
 	git("checkout", "-qb", "faster")
 	merge("Take them faster", "echo three")
-	c.Do(t, "try", "shop", "faster", "us-east-1", "--for", "25m", "--detach")
+	c.once("try", "shop", "faster", "us-east-1", "--for", "25m", "--detach")
 
 	b := newBrowser(t)
 	b.signsIn(c.url+"/?service=shop", "olga")
@@ -51,13 +50,18 @@ func TestARollbackNamesTheHotfixThePinAndTheTryoutThatGoWithIt(t *testing.T) {
 		}
 	}
 	b.sees("#tryouts", "Running", "On us-east-1")
-	b.sees("#progress", "1 pinned; 1 in a tryout")
+	b.sees("#progress", "1 in a tryout")
+	bothSay("these end: faster")
+
+	c.Do(t, "try", "shop", "faster", "--end")
+	c.once("pin", "shop", "eu-west-1", "--reason", "to profile it")
+	b.sees("#pins", "Kept on")
+	b.sees("#progress", "1 pinned")
 	if width := evaluate[float64](b, `document.querySelector('#pins .lines').clientWidth`); width < 150 {
 		t.Errorf("the pin's reason has %v pixels", width)
 	}
-	bothSay("these pinned hosts leave their release too: eu-west-1", "these end: faster")
+	bothSay("these pinned hosts leave their release too: eu-west-1")
 
-	c.Do(t, "try", "shop", "faster", "--end")
 	hotfix := git("rev-parse", "HEAD")
 	c.Do(t, "hotfix", "shop", "faster", "--reason", "it is too slow")
 	b.sees("#about", "ordered by admin")
@@ -124,9 +128,9 @@ func TestASecretsRolloutIsNotShownAsABuilds(t *testing.T) {
 			t.Fatalf("%v: %s", err, said)
 		}
 	}
-	const file = "name: shop\nrun: {command: ./run, env: {PASSWORD: {secret: db}}}\n"
-	c.apply(file + "rollout: {waves: [100], bake: 0s}\n")
+	const file = "name: shop\nhosts: {}\nrun: {command: ./run, env: {PASSWORD: {secret: db}}}\n"
 	set("first")
+	c.apply(file + "rollout: {waves: [100], bake: 0s}\n")
 	c.Do(t, "ship", c.file(script("echo one")), "--service", "shop")
 	c.Do(t, "ship", c.file(script("echo two")), "--service", "shop")
 	c.apply(file + "rollout: {waves: [30, 100], bake: 10m}\n")

@@ -217,7 +217,7 @@ func copyProgramLog(ctx context.Context, w io.Writer, caller *session, service, 
 	if len(found.Hosts) == 0 {
 		return fmt.Errorf("%s has no host called %s", service, host)
 	}
-	httpClient := wire.HTTPClient(caller.id, api.Role_ROLE_HOST)
+	httpClient := wire.HTTPClientOf(caller.id, found.Hosts[0].Node)
 	defer httpClient.CloseIdleConnections()
 	agent := apiconnect.NewHostClient(httpClient, "https://"+found.Hosts[0].Node.Address, connect.WithReadMaxBytes(maxProgramLogBytes))
 	if data, _ := caller.client.GetService(ctx, &api.GetServiceRequest{Service: service}); len(data.GetService().GetRun().GetReaders()) > 0 {

@@ -87,7 +87,7 @@ func New(id *identity.Identity) *Client {
 
 // Pinned returns a client that asks one controller, or one relay for status, once for each call.
 func Pinned(id *identity.Identity, to *api.Node) *Client {
-	c := newClient(wire.HTTPClient(id, to.Role), func() []*api.Node { return []*api.Node{to} })
+	c := newClient(wire.HTTPClientOf(id, to), func() []*api.Node { return []*api.Node{to} })
 	c.id, c.pinned = id, true
 	return c
 }

@@ -239,6 +239,26 @@ func TestAFounderIsRefusedPromptlyByAFleetThatHasLostItsMajority(t *testing.T) {
 	})
 }
 
+func TestNoNodeAnswersForTheOneWhoseAddressItHas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, nil)
+		successor := s.controller("near")
+		dead, operator := &api.Node{Name: "dead", Role: successor.Role, Address: successor.Address}, s.operator()
+		_, err := Pinned(operator, dead).Freeze(t.Context(), &api.ServiceOrder{})
+		if heard, _ := s.record(); !Refused(err) || len(heard) > 0 {
+			t.Errorf("the order was heard %d times, and gave %v", len(heard), err)
+		}
+		shared := wire.HTTPClient(operator, successor.Role)
+		defer shared.CloseIdleConnections()
+		for _, to := range []*api.Node{successor, dead} {
+			_, err := apiconnect.NewControlClient(wire.AnsweredBy(to, shared), "https://"+to.Address).Freeze(t.Context(), &api.ServiceOrder{})
+			if (err == nil) != (to == successor) {
+				t.Errorf("a call of %s gives %v", to.Name, err)
+			}
+		}
+	})
+}
+
 func TestOrderThatReachedNobodyIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newStage(t)

@@ -88,7 +88,7 @@ func (c *Client) RefreshMemberList(ctx context.Context) error {
 
 // RenewNow gets and adopts a new certificate for the same key. An empty address means the present one.
 func (c *Client) RenewNow(ctx context.Context, address string) error {
-	credentials, err := c.Renew(ctx, &api.RenewRequest{Address: address})
+	credentials, err := c.Renew(ctx, &api.RenewRequest{Address: address, Bind: c.id.BindToTell()})
 	if err != nil {
 		return err
 	}
@@ -98,7 +98,7 @@ func (c *Client) RenewNow(ctx context.Context, address string) error {
 // RenewalDue reports whether enough of a certificate's life has passed, the fleet has newer keys, or the node has moved.
 // A session is never renewed.
 func RenewalDue(id *identity.Identity) bool {
-	return id.Node().Session == nil && (id.Superseded() || id.MovedTo() != "" || id.Expires().Sub(clock.Wall()) < identity.RenewBefore)
+	return id.Node().Session == nil && (id.Superseded() || id.HasMoved() || id.Expires().Sub(clock.Wall()) < identity.RenewBefore)
 }
 
 // KeepRenewed renews the certificate whenever that is due, until the context ends. A controller needs nobody's help, so
@@ -137,7 +137,7 @@ func keepRenewed(ctx context.Context, id *identity.Identity, every time.Duration
 		gap := every/2 + rand.N(every)
 		if id.MovedTo() != "" && role != api.Role_ROLE_HOST {
 			gap = announceEvery
-		} else if id.Superseded() || id.Expired() || id.MovedTo() != "" {
+		} else if id.Superseded() || id.Expired() || id.HasMoved() {
 			gap, retry = retry/2+rand.N(retry), backoff.Doubled(retry, 1, maxRenewalPause)
 		}
 		select {

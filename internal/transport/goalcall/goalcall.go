@@ -80,7 +80,7 @@ func (c *Client) Ask(ctx context.Context, service string, nodes []*api.Node) (sa
 	var calls sync.WaitGroup
 	for i, n := range nodes {
 		if !c.silent[n.Name] {
-			client := apiconnect.NewGoalsClient(c.http[n.Role], "https://"+n.Address, connect.WithReadMaxBytes(fleet.MaxRequestBytes))
+			client := apiconnect.NewGoalsClient(wire.AnsweredBy(n, c.http[n.Role]), "https://"+n.Address, connect.WithReadMaxBytes(fleet.MaxRequestBytes))
 			calls.Go(func() { answers[i], errs[i] = client.GetGoal(asking, &api.GoalRequest{Service: service}) })
 		}
 	}

@@ -30,7 +30,7 @@ const (
 
 func describe(n *api.Node) *url.URL {
 	query := url.Values{}
-	for key, value := range map[string]string{"name": n.Name, "region": n.Region, "rack": n.Rack, "address": n.Address} {
+	for key, value := range map[string]string{"name": n.Name, "region": n.Region, "rack": n.Rack, "address": n.Address, "bind": n.Bind} {
 		if value != "" {
 			query.Set(key, value)
 		}
@@ -79,6 +79,7 @@ func PeerOf(cert *x509.Certificate) (*api.Node, error) {
 		Region:    query.Get("region"),
 		Rack:      query.Get("rack"),
 		Address:   query.Get("address"),
+		Bind:      query.Get("bind"),
 		PublicKey: key,
 		Scope:     scopeOf(query),
 		Session:   sessionOf(cert),

@@ -54,7 +54,7 @@ func CreateFleet(dir string, controllers []*api.Node) error {
 	}
 	err := atomicfile.MkdirAll(dir, 0o700)
 	if err == nil {
-		memberList.RecoveryKey, err = NewRecoveryKey(filepath.Join(dir, RecoveryKeyFile))
+		memberList.RecoveryKey, err = NewRecoveryKey(filepath.Join(dir, RecoveryKeyFile), "")
 	}
 	if err != nil {
 		return err

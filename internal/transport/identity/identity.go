@@ -35,6 +35,7 @@ type Identity struct {
 	holder     atomic.Pointer[holder]
 	memberList atomic.Pointer[memberList]
 	address    atomic.Pointer[string] // as given to Advertise, or nil
+	bind       atomic.Pointer[string] // as given to AdvertiseBind, or nil
 
 	adopting sync.Mutex // orders the changes to the member list
 	saving   sync.Mutex // orders the writes to the folder
@@ -69,6 +70,23 @@ func (id *Identity) Node() *api.Node { return id.holder.Load().node }
 
 // Advertise says at which address this node is to be reached from now on.
 func (id *Identity) Advertise(address string) { id.address.Store(&address) }
+
+// AdvertiseBind says what this host's Node.bind is to be from now on.
+func (id *Identity) AdvertiseBind(ip string) { id.bind.Store(&ip) }
+
+// BindToTell returns the Node.bind that a renewal is to name, or nil if this node neither has one nor is to get one.
+func (id *Identity) BindToTell() *string {
+	if bind := id.bind.Load(); bind != nil && *bind+id.Node().Bind != "" {
+		return bind
+	}
+	return nil
+}
+
+// HasMoved reports whether the certificate lacks an address that has been advertised.
+func (id *Identity) HasMoved() bool {
+	bind := id.BindToTell()
+	return id.MovedTo() != "" || bind != nil && *bind != id.Node().Bind
+}
 
 // MovedTo returns the advertised address until the node has a certificate for it, and otherwise "".
 func (id *Identity) MovedTo() string {

@@ -2,6 +2,7 @@ package identity
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -19,14 +20,29 @@ import (
 // RecoveryKeyFile is the name that CreateFleet gives the key, beside the folders.
 const RecoveryKeyFile = "recovery.key"
 
-// NewRecoveryKey saves a new key in a file that does not exist yet, and returns its public half.
-func NewRecoveryKey(path string) (ed25519.PublicKey, error) {
+// NewRecoveryKey saves a new key in a file that does not exist yet, and returns its public half. The order is the idempotency key of
+// the one that is to set it, or is empty.
+func NewRecoveryKey(path, order string) (ed25519.PublicKey, error) {
 	if _, err := os.Lstat(path); !errors.Is(err, os.ErrNotExist) {
 		return nil, errors.Join(fmt.Errorf("%s exists already, and may be another recovery key: choose a new name", path), err)
 	}
 	key := NewKey()
 	block := &pem.Block{Type: recoveryKeyBlock, Bytes: key.Seed()}
+	if order != "" {
+		block.Headers = map[string]string{orderHeader: orderDigest(order)}
+	}
 	return key.Public().(ed25519.PublicKey), writePEM(filepath.Dir(path), filepath.Base(path), block)
+}
+
+const orderHeader = "Order"
+
+func orderDigest(order string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(order))) }
+
+// RecoveryKeyIsFor reports whether a file has the key that NewRecoveryKey has made for an order.
+func RecoveryKeyIsFor(path, order string) bool {
+	text, _ := os.ReadFile(path) // A file that cannot be read is for none.
+	block, _ := pem.Decode(text)
+	return block != nil && block.Headers[orderHeader] == orderDigest(order)
 }
 
 // LoadRecoveryKey reads what NewRecoveryKey has saved.

@@ -18,10 +18,15 @@ import (
 	"golang.org/x/oauth2"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
 // Tokens are what a sign-in yields. Refresh is empty if the provider gave none.
-type Tokens struct{ ID, Refresh string }
+type Tokens struct {
+	ID, Refresh string
+	// Account is set in place of ID if a refresh has brought no ID token. It is what the provider itself has just said of the person.
+	Account *fleet.Account
+}
 
 // A Flow is one person's sign-in through a browser: the authorisation code flow with PKCE, for a client with no secret.
 type Flow struct {

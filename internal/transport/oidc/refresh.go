@@ -44,11 +44,27 @@ func Refresh(ctx context.Context, provider *api.Provider, refreshToken string) (
 	}
 	answer, err := clientConfig(provider, found, "").TokenSource(ctx, &oauth2.Token{RefreshToken: refreshToken}).Token()
 	if err == nil {
+		if idToken, _ := answer.Extra("id_token").(string); idToken == "" { // OpenID Connect Core 12.2 allows that.
+			return askUserInfo(ctx, provider, found, answer)
+		}
 		return tokensIn(answer, nil)
 	}
 	refusal, answered := errors.AsType[*oauth2.RetrieveError](err)
-	if !answered || refusal.Response.StatusCode >= http.StatusInternalServerError || refusal.Response.StatusCode == http.StatusTooManyRequests {
+	if !answered || refusal.ErrorCode == "" || refusal.Response.StatusCode >= http.StatusInternalServerError || refusal.Response.StatusCode == http.StatusTooManyRequests {
 		return Tokens{}, providerDown(provider, err)
 	}
 	return Tokens{}, fmt.Errorf("%s no longer vouches for this session (%.100s)", provider.Name, refusal.ErrorCode)
+}
+
+func askUserInfo(ctx context.Context, provider *api.Provider, found *gooidc.Provider, refreshed *oauth2.Token) (Tokens, error) {
+	if found.UserInfoEndpoint() == "" {
+		return Tokens{}, fmt.Errorf("%s renews a session without an ID token, and has no UserInfo endpoint: "+
+			"an admin must make its recheck as long as its session", provider.Name)
+	}
+	info, err := found.UserInfo(ctx, oauth2.StaticTokenSource(refreshed))
+	if err != nil {
+		return Tokens{}, providerDown(provider, err)
+	}
+	account, err := accountOf(provider, info)
+	return Tokens{Refresh: refreshed.RefreshToken, Account: &account}, err
 }

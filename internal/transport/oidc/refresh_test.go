@@ -2,6 +2,10 @@ package oidc_test
 
 import (
 	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -39,5 +43,32 @@ func TestBothFlowsBringARefreshTokenThatCanBeSpentForAnother(t *testing.T) {
 	p.Stop()
 	if _, err := Refresh(t.Context(), provider, "any"); !errors.Is(err, ErrProviderDown) {
 		t.Errorf("while it is down: %v", err)
+	}
+}
+
+func TestARefreshWithoutAnIDTokenAsksForTheUserInfo(t *testing.T) {
+	var site *httptest.Server
+	site = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		switch {
+		case r.URL.Path == "/token" && r.FormValue("refresh_token") == "lost by a proxy":
+			w.WriteHeader(http.StatusNotFound)
+		case r.URL.Path == "/token":
+			fmt.Fprint(w, `{"access_token": "fresh", "token_type": "Bearer", "refresh_token": "next"}`)
+		case r.URL.Path == "/userinfo" && r.Header.Get("Authorization") == "Bearer fresh":
+			fmt.Fprint(w, `{"sub": "1", "email": "ann@example.com", "email_verified": true, "groups": ["search"]}`)
+		default:
+			fmt.Fprintf(w, `{"issuer": "%[1]s", "token_endpoint": "%[1]s/token", "userinfo_endpoint": "%[1]s/userinfo"}`, site.URL)
+		}
+	}))
+	defer site.Close()
+	provider := &api.Provider{Name: "test", Issuer: site.URL, ClientId: "fleetwave"}
+	fleet.FillAccessDefaults(&api.Access{Providers: []*api.Provider{provider}})
+	tokens, err := Refresh(t.Context(), provider, "first")
+	if err != nil || tokens.Refresh != "next" || tokens.Account.User != "ann@example.com" || !slices.Equal(tokens.Account.Groups, []string{"search"}) {
+		t.Errorf("the refresh gives %+v, %v", tokens, err)
+	}
+	if _, err := Refresh(t.Context(), provider, "lost by a proxy"); !errors.Is(err, ErrProviderDown) {
+		t.Errorf("an answer that is no OAuth error gives %v", err)
 	}
 }

@@ -216,7 +216,7 @@ func explain(provider *api.Provider, err error) error {
 	return fmt.Errorf("the ID token is not valid: %.300v", err)
 }
 
-func accountOf(provider *api.Provider, token *gooidc.IDToken) (fleet.Account, error) {
+func accountOf(provider *api.Provider, token interface{ Claims(into any) error }) (fleet.Account, error) {
 	var claims map[string]json.RawMessage
 	if err := token.Claims(&claims); err != nil {
 		return fleet.Account{}, fmt.Errorf("reading the ID token's claims: %w", err)

@@ -321,6 +321,40 @@ func HTTPClient(id *identity.Identity, roles ...api.Role) *http.Client {
 	})
 }
 
+// HTTPClientOf is HTTPClient for one node. It sends nothing to another that has got that one's address.
+func HTTPClientOf(id *identity.Identity, to *api.Node) *http.Client {
+	return newHTTPClient(func(ctx context.Context, address string) (*tls.Conn, error) {
+		return dial(ctx, id, address, httpProtocols, only(to))
+	})
+}
+
+// AnsweredBy lets a client that is shared among nodes take answers only from the one that is meant. Connections are kept by address, so
+// the request may reach another, and must be one that changes nothing.
+func AnsweredBy(node *api.Node, shared *http.Client) connect.HTTPClient {
+	return answeredBy{node, shared}
+}
+
+type answeredBy struct {
+	node   *api.Node
+	shared *http.Client
+}
+
+func (a answeredBy) Do(request *http.Request) (*http.Response, error) {
+	response, err := a.shared.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	peer, err := identity.PeerOf(response.TLS.PeerCertificates[0])
+	if err == nil {
+		err = only(a.node)(peer)
+	}
+	if err != nil {
+		response.Body.Close()
+		return nil, err
+	}
+	return response, nil
+}
+
 // EnrolmentClient has no certificate, and speaks only to controllers of the token's fleet. It passes the fleet's roots
 // to found, before any request is sent.
 func EnrolmentClient(token identity.Token, found func(roots *[]*x509.Certificate)) *http.Client {
