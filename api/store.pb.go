@@ -254,7 +254,10 @@ type Receipt struct {
 	// The chunks in lacks may be sent as deltas against the offer's base.
 	TakesDeltas bool `protobuf:"varint,6,opt,name=takes_deltas,json=takesDeltas,proto3" json:"takes_deltas,omitempty"`
 	// Bytes of the build that the store has written to a remote bucket.
-	BucketBytes   int64 `protobuf:"varint,9100,opt,name=bucket_bytes,json=bucketBytes,proto3" json:"bucket_bytes,omitempty"`
+	BucketBytes int64 `protobuf:"varint,9100,opt,name=bucket_bytes,json=bucketBytes,proto3" json:"bucket_bytes,omitempty"`
+	// The failure is that the store's disk has no room for the build. It has so many bytes free.
+	LacksRoom     bool  `protobuf:"varint,12700,opt,name=lacks_room,json=lacksRoom,proto3" json:"lacks_room,omitempty"`
+	FreeBytes     int64 `protobuf:"varint,12701,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,6 +337,20 @@ func (x *Receipt) GetTakesDeltas() bool {
 func (x *Receipt) GetBucketBytes() int64 {
 	if x != nil {
 		return x.BucketBytes
+	}
+	return 0
+}
+
+func (x *Receipt) GetLacksRoom() bool {
+	if x != nil {
+		return x.LacksRoom
+	}
+	return false
+}
+
+func (x *Receipt) GetFreeBytes() int64 {
+	if x != nil {
+		return x.FreeBytes
 	}
 	return 0
 }
@@ -551,7 +568,7 @@ const file_store_proto_rawDesc = "" +
 	"\bDownload\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
 	"\x06chunks\x18\x02 \x03(\rR\x06chunks\x12\x12\n" +
-	"\x04base\x18\x03 \x01(\tR\x04base\"\xd3\x01\n" +
+	"\x04base\x18\x03 \x01(\tR\x04base\"\x93\x02\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05lacks\x18\x01 \x03(\rR\x05lacks\x12\x1d\n" +
 	"\n" +
@@ -560,7 +577,11 @@ const file_store_proto_rawDesc = "" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x12\x1a\n" +
 	"\brejected\x18\x05 \x01(\bR\brejected\x12!\n" +
 	"\ftakes_deltas\x18\x06 \x01(\bR\vtakesDeltas\x12\"\n" +
-	"\fbucket_bytes\x18\x8cG \x01(\x03R\vbucketBytes\"{\n" +
+	"\fbucket_bytes\x18\x8cG \x01(\x03R\vbucketBytes\x12\x1e\n" +
+	"\n" +
+	"lacks_room\x18\x9cc \x01(\bR\tlacksRoom\x12\x1e\n" +
+	"\n" +
+	"free_bytes\x18\x9dc \x01(\x03R\tfreeBytes\"{\n" +
 	"\x0fWriteLogRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12\x12\n" +

@@ -36,11 +36,12 @@ type world struct {
 	repo    string
 	service *api.Service
 
-	mu          sync.Mutex
-	line        []*api.Commit
-	dropped     []string
-	live        string // the commit of the stable release
-	otherBranch bool
+	mu           sync.Mutex
+	line         []*api.Commit
+	dropped      []string
+	live         string // the commit of the stable release
+	otherBranch  bool
+	roomInStores int64
 	// waiting has the tips that builders may not follow, and accepted the one that an operator has accepted.
 	waiting   []string
 	accepted  string
@@ -231,7 +232,12 @@ func (w *world) FinishRevert(_ context.Context, req *api.FinishRevertRequest) (*
 	return &api.Done{}, nil
 }
 
-func (w *world) publish(_ context.Context, _ *api.ClaimCommitResponse, _ *api.Tree, build *artifact.Source, _ []*artifact.Source) (func(context.Context) error, error) {
+func (w *world) publish(_ context.Context, _ *api.ClaimCommitResponse, _ *api.Tree, build *artifact.Source, _ []*artifact.Source, usual int64) (func(context.Context) error, error) {
+	if size := build.Manifest.Size(); w.roomInStores > 0 && size > w.roomInStores && size >= 2*usual {
+		return nil, publish.ErrTooLarge
+	} else if w.roomInStores > 0 && size > w.roomInStores {
+		return nil, errors.New("no store took it")
+	}
 	data := make([]byte, build.Manifest.Size())
 	_, err := build.ReadAt(data, 0)
 	w.mu.Lock()

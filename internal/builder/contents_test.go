@@ -15,6 +15,7 @@ func TestAHeldLineLeavesAUnionFile(t *testing.T) {
 		"no newline at the end": {"a\nb\nHELD", "a\nb\nHELD\nc", "a b c"},
 		"it replaces a line":    {"a\nHELD\n", "a\nHELD\nc\n", "a b c"},
 		"it removes a line":     {"a\n", "a\nc\n", "a c b"},
+		"its neighbour is gone": {"a\nb\nHELD\n", "a\nHELD\nc\n", "a c"},
 		"it has been edited":    {"a\nb\nHELD\n", "a\nb\nHELD too\n", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -90,5 +91,14 @@ func TestAFolderThatShipsThroughLinksIsTheServicesOwn(t *testing.T) {
 		if w.catchUp(b); w.line[len(w.line)-1].Ignored != step.ignored {
 			t.Errorf("for %v the controllers were told %v", step, w.line[len(w.line)-1])
 		}
+	}
+}
+
+func TestAServicesFirstCommitIsCoveredByInOrder(t *testing.T) {
+	w := newRevertWorld(t)
+	w.service.Source.InOrder = []string{"schema.sql"}
+	w.change("schema.sql", "a migration")
+	if first := w.report(); !first.InOrder {
+		t.Errorf("the controllers were told %v", first)
 	}
 }

@@ -89,3 +89,18 @@ func TestEachNewCommitWithAnUnclearFaultIsReported(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutputIsTooLargeOnlyBesideASmallerControl(t *testing.T) {
+	w := newRevertWorld(t)
+	w.roomInStores = 1000
+	b, small := w.builder(Config{}), w.change("build", "echo small > out")
+	large, larger := w.change("build", "head -c 2000 /dev/zero > out"), w.change("build", "head -c 2001 /dev/zero > out")
+	for _, control := range []string{"", small} {
+		if result := w.mustClaim(b, large, control); !result.Unclear || result.ControlFailure != "" {
+			t.Errorf("beside %q the result is %v", control, result)
+		}
+	}
+	if result, err := w.claim(b, larger, large); err == nil {
+		t.Errorf("the stores have no room for either side, and the result is %v", result)
+	}
+}

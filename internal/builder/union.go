@@ -76,20 +76,69 @@ func resolveUnions(marked string) (merged string, endsInConflict bool, err error
 	return strings.Join(parts[outside], ""), endsInConflict, nil
 }
 
-// unite makes both sides' changes to some lines, provided that one side has only added lines before or after them.
+// unite makes both sides' changes to some lines. That is not clean if one side has replaced a line which the other has removed, or
+// replaced in another way.
 func unite(base, ours, theirs []string) (united []string, clean bool) {
-	inOurs, inTheirs := indexOfRun(ours, base), indexOfRun(theirs, base)
-	switch onlyAdditions := inOurs >= 0 && inTheirs >= 0; {
-	case onlyAdditions && indexOfRun(ours, theirs) >= 0:
-		return ours, true
-	case onlyAdditions && indexOfRun(theirs, ours) >= 0:
-		return theirs, true
-	case inTheirs >= 0:
-		return slices.Concat(theirs[:inTheirs], ours, theirs[inTheirs+len(base):]), true
-	case inOurs >= 0:
-		return slices.Concat(ours[:inOurs], theirs, ours[inOurs+len(base):]), true
+	if len(base)*max(len(ours), len(theirs)) > maxComparisons {
+		return nil, false
 	}
-	return nil, false
+	ourKept, ourAdded := align(base, ours)
+	theirKept, theirAdded := align(base, theirs)
+	var ourNew, theirNew []string // what stands in the place of the lines that each is removing
+	for i := range len(base) + 1 {
+		switch {
+		case indexOfRun(ourAdded[i], theirAdded[i]) >= 0:
+			united = append(united, ourAdded[i]...)
+		case indexOfRun(theirAdded[i], ourAdded[i]) >= 0:
+			united = append(united, theirAdded[i]...)
+		default:
+			united = slices.Concat(united, ourAdded[i], theirAdded[i])
+		}
+		if i == 0 || ourKept[i-1] {
+			ourNew = ourAdded[i]
+		}
+		if i == 0 || theirKept[i-1] {
+			theirNew = theirAdded[i]
+		}
+		switch {
+		case i == len(base):
+		case ourKept[i] && theirKept[i]:
+			united = append(united, base[i])
+		case !ourKept[i] && !theirKept[i] && !slices.Equal(ourNew, theirNew):
+			return nil, false
+		}
+	}
+	return united, true
+}
+
+// maxComparisons bounds the memory that align takes.
+const maxComparisons = 16 << 20
+
+// align says which lines of a base a side has kept, and which it has added before each of them and at the end. Lines that replace others
+// come before the first of those.
+func align(base, side []string) (kept []bool, added [][]string) {
+	// common[i][j] is the length of the longest common subsequence of base[i:] and side[j:].
+	common := make([][]int32, len(base)+1)
+	for i := len(base); i >= 0; i-- {
+		common[i] = make([]int32, len(side)+1)
+		for j := len(side) - 1; j >= 0 && i < len(base); j-- {
+			if common[i][j] = max(common[i+1][j], common[i][j+1]); base[i] == side[j] {
+				common[i][j] = common[i+1][j+1] + 1
+			}
+		}
+	}
+	kept, added = make([]bool, len(base)), make([][]string, len(base)+1)
+	for i, j := 0, 0; j < len(side); {
+		switch {
+		case i < len(base) && base[i] == side[j]:
+			kept[i], i, j = true, i+1, j+1
+		case common[i][j+1] == common[i][j]:
+			added[i], j = append(added[i], side[j]), j+1
+		default:
+			i++
+		}
+	}
+	return kept, added
 }
 
 // indexOfRun returns where some consecutive lines begin among others, or -1.

@@ -15,6 +15,7 @@ Git's union driver keeps both sides of a conflict. Taking a line out conflicts w
 Merges in the mirror run the builder itself as the driver for `union`. It keeps what both sides add and what either removes, and calls anything else a conflict. Every question about a tree's contents goes through that one merge.
 
 To treat each such case as a conflict would have been simpler, but every later commit that adds to a changelog would then wait for the held one.
+The first driver resolved a conflict only if one side had done nothing but add lines. A held line then could not be taken out once its neighbour had been reverted, which two culprits in a row bring about. The driver now aligns each side with the base, line by line.
 
 ## Cost
 
@@ -22,4 +23,4 @@ One more process for each union file that both sides have changed. A commit that
 
 ## Test
 
-`TestAHeldLineLeavesAUnionFile`.
+`TestAHeldLineLeavesAUnionFile`, and `TestTreesOfRandomHistoriesMatchAModel`.

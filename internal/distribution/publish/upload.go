@@ -113,6 +113,8 @@ func (u *upload) run(ctx context.Context, id *identity.Identity, store *api.Node
 			return fmt.Errorf("the connection failed: %w", err)
 		case receipt.Rejected:
 			return permanentError{errors.New(receipt.Failure)}
+		case receipt.LacksRoom:
+			return lackOfRoom{errors.New(receipt.Failure), receipt.FreeBytes}
 		case receipt.Failure != "":
 			return errors.New(receipt.Failure)
 		}
