@@ -1,9 +1,11 @@
 package builder
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -37,6 +39,8 @@ type step struct {
 	edits   []edit
 	reverts string
 }
+
+func (s step) String() string { return fmt.Sprintf("%.8s %q", s.Commit, s.edits) }
 
 func (s step) touches(other step) bool {
 	return slices.ContainsFunc(s.edits, func(e edit) bool {
@@ -88,20 +92,17 @@ func (h *history) draw(state model, onlyAdds bool) edit {
 	return edit{key, state[key], h.newName()}
 }
 
-// apply makes an edit in the working copy. A new line goes to any place in the list.
+// apply makes an edit in the working copy. Each line has an arbitrary place in the list, to which a revert brings it back.
 func (h *history) apply(e edit) {
 	if strings.HasPrefix(e.key, listKey) {
 		text, _ := os.ReadFile(filepath.Join(h.repo, listFile))
 		lines := slices.Collect(strings.Lines(string(text)))
-		place := slices.Index(lines, e.key+" "+e.from+"\n")
-		if place >= 0 {
-			lines = slices.Delete(lines, place, place+1)
-		} else {
-			place = h.random.IntN(len(lines) + 1)
-		}
+		lines = slices.DeleteFunc(lines, func(line string) bool { return line == e.key+" "+e.from+"\n" })
 		if e.to != "" {
-			lines = slices.Insert(lines, place, e.key+" "+e.to+"\n")
+			lines = append(lines, e.key+" "+e.to+"\n")
 		}
+		rank := func(line string) uint32 { return crc32.ChecksumIEEE([]byte(strings.Fields(line)[0])) }
+		slices.SortFunc(lines, func(a, b string) int { return cmp.Compare(rank(a), rank(b)) })
 		h.write(listFile, strings.Join(lines, ""))
 		return
 	}
@@ -271,7 +272,7 @@ func TestTreesOfRandomHistoriesMatchAModel(t *testing.T) {
 			h.catchUp(b)
 			for i, s := range h.steps {
 				if told := h.line[i+1]; told.Id != s.Commit || told.Ignored != s.isIgnored() || strings.Join(told.Reverts, " ") != s.reverts {
-					t.Fatalf("of %v the controllers were told %v", s, told)
+					t.Fatalf("of %v the controllers were told %v:\n%s", s, told, h.git("log", "-p", "-4", s.Commit))
 				}
 			}
 			for range 5 {

@@ -87,9 +87,9 @@ func unite(base, ours, theirs []string) (united []string, clean bool) {
 	var ourNew, theirNew []string // what stands in the place of the lines that each is removing
 	for i := range len(base) + 1 {
 		switch {
-		case indexOfRun(ourAdded[i], theirAdded[i]) >= 0:
+		case hasAll(ourAdded[i], theirAdded[i]):
 			united = append(united, ourAdded[i]...)
-		case indexOfRun(theirAdded[i], ourAdded[i]) >= 0:
+		case hasAll(theirAdded[i], ourAdded[i]):
 			united = append(united, theirAdded[i]...)
 		default:
 			united = slices.Concat(united, ourAdded[i], theirAdded[i])
@@ -141,12 +141,12 @@ func align(base, side []string) (kept []bool, added [][]string) {
 	return kept, added
 }
 
-// indexOfRun returns where some consecutive lines begin among others, or -1.
-func indexOfRun(lines, run []string) int {
-	for i := 0; i+len(run) <= len(lines); i++ {
-		if slices.Equal(lines[i:i+len(run)], run) {
-			return i
+// hasAll reports whether some lines have others among them, in their order.
+func hasAll(lines, wanted []string) bool {
+	for _, line := range lines {
+		if len(wanted) > 0 && line == wanted[0] {
+			wanted = wanted[1:]
 		}
 	}
-	return -1
+	return len(wanted) == 0
 }
