@@ -3965,8 +3965,10 @@ type ServiceRecord struct {
 	// The rollouts that have been rolled back, and whose endings wait for a SettleEnding. Nobody has been shown those.
 	ProvisionalEndings []string `protobuf:"bytes,420,rep,name=provisional_endings,json=provisionalEndings,proto3" json:"provisional_endings,omitempty"`
 	// The last change before an ending last gave way to the one at the deadline. No later leader would repeat a bar or a freeze up to there.
-	GaveWayIndex  uint64 `protobuf:"varint,421,opt,name=gave_way_index,json=gaveWayIndex,proto3" json:"gave_way_index,omitempty"`
-	Deleted       bool   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	GaveWayIndex uint64 `protobuf:"varint,421,opt,name=gave_way_index,json=gaveWayIndex,proto3" json:"gave_way_index,omitempty"`
+	Deleted      bool   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// As in GetServiceResponse.
+	CreatedUnixMs int64  `protobuf:"varint,12700,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
 	FrozenBecause string `protobuf:"bytes,5,opt,name=frozen_because,json=frozenBecause,proto3" json:"frozen_because,omitempty"`
 	// The operators who have ordered the present freeze.
 	FrozenBy []string `protobuf:"bytes,590,rep,name=frozen_by,json=frozenBy,proto3" json:"frozen_by,omitempty"`
@@ -4278,6 +4280,13 @@ func (x *ServiceRecord) GetDeleted() bool {
 		return x.Deleted
 	}
 	return false
+}
+
+func (x *ServiceRecord) GetCreatedUnixMs() int64 {
+	if x != nil {
+		return x.CreatedUnixMs
+	}
+	return 0
 }
 
 func (x *ServiceRecord) GetFrozenBecause() string {
@@ -7481,7 +7490,7 @@ const file_log_proto_rawDesc = "" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
 	"fromBackup\x12?\n" +
 	"\rfleet_freezes\x18\xa0Q \x03(\v2\x19.fleetwave.v1.FleetFreezeR\ffleetFreezes\x12$\n" +
-	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xce\x1f\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xf7\x1f\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12\x1d\n" +
 	"\tfollowers\x18\xe8R \x03(\tR\tfollowers\x12=\n" +
@@ -7509,7 +7518,8 @@ const file_log_proto_rawDesc = "" +
 	"\x12may_run_unrecorded\x18\xe5\x05 \x01(\bR\x10mayRunUnrecorded\x120\n" +
 	"\x13provisional_endings\x18\xa4\x03 \x03(\tR\x12provisionalEndings\x12%\n" +
 	"\x0egave_way_index\x18\xa5\x03 \x01(\x04R\fgaveWayIndex\x12\x18\n" +
-	"\adeleted\x18\x04 \x01(\bR\adeleted\x12%\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\x12'\n" +
+	"\x0fcreated_unix_ms\x18\x9cc \x01(\x03R\rcreatedUnixMs\x12%\n" +
 	"\x0efrozen_because\x18\x05 \x01(\tR\rfrozenBecause\x12\x1c\n" +
 	"\tfrozen_by\x18\xce\x04 \x03(\tR\bfrozenBy\x121\n" +
 	"\brollouts\x18\x06 \x03(\v2\x15.fleetwave.v1.RolloutR\brollouts\x12B\n" +

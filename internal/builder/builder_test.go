@@ -36,12 +36,12 @@ type world struct {
 	repo    string
 	service *api.Service
 
-	mu           sync.Mutex
-	line         []*api.Commit
-	dropped      []string
-	live         string // the commit of the stable release
-	otherBranch  bool
-	roomInStores int64
+	mu                      sync.Mutex
+	line                    []*api.Commit
+	dropped                 []string
+	live                    string // the commit of the stable release
+	otherBranch             bool
+	createdMs, roomInStores int64
 	// waiting has the tips that builders may not follow, and accepted the one that an operator has accepted.
 	waiting   []string
 	accepted  string
@@ -140,7 +140,7 @@ func (w *world) head() string {
 func (w *world) GetService(_ context.Context, req *api.GetServiceRequest) (*api.GetServiceResponse, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	answer := &api.GetServiceResponse{Service: w.service, Head: w.head(), Dropped: w.dropped, HeadOfOtherBranch: w.otherBranch}
+	answer := &api.GetServiceResponse{Service: w.service, Head: w.head(), Dropped: w.dropped, HeadOfOtherBranch: w.otherBranch, CreatedUnixMs: w.createdMs}
 	answer.WaitingTips, answer.AcceptedTip, answer.BranchReadMsAgo = w.waiting, w.accepted, w.readMsAgo
 	answer.Goal = &api.GoalView{Stable: &api.Release{Commit: w.live}}
 	for _, c := range w.line {

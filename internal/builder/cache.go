@@ -78,7 +78,7 @@ func (c *sharedCache) close() {
 }
 
 // admit returns an account whose tools use the cache until revoke is called, unless the job must do without it.
-func (c *sharedCache) admit(job *api.ClaimCommitResponse, space *workspace, a account) (_ account, revoke func(), err error) {
+func (c *sharedCache) admit(job *api.ClaimCommitResponse, createdMs int64, space *workspace, a account) (_ account, revoke func(), err error) {
 	if c == nil || job.WithoutSharedCache {
 		return a, func() {}, nil
 	}
@@ -86,7 +86,7 @@ func (c *sharedCache) admit(job *api.ClaimCommitResponse, space *workspace, a ac
 	if err := errors.Join(a.mkdir(local), c.linkProgram(goHelper)); err != nil {
 		return a, nil, err
 	}
-	url, revoke := c.gateway.Admit(job.Service.Name)
+	url, revoke := c.gateway.Admit(job.Service.Name, createdMs)
 	return a.with(sharedcache.Environment(url, local, goHelper)...), revoke, nil
 }
 

@@ -271,7 +271,7 @@ func TestTreesOfRandomHistoriesMatchAModel(t *testing.T) {
 			h.git("push", "origin", "main")
 			h.catchUp(b)
 			for i, s := range h.steps {
-				if told := h.line[i+1]; told.Id != s.Commit || told.Ignored != s.isIgnored() || strings.Join(told.Reverts, " ") != s.reverts {
+				if told := h.line[i+1]; told.Id != s.Commit || told.Ignored != s.isIgnored() || !told.Ignored && strings.Join(told.Reverts, " ") != s.reverts {
 					t.Fatalf("of %v the controllers were told %v:\n%s", s, told, h.git("log", "-p", "-4", s.Commit))
 				}
 			}

@@ -74,9 +74,14 @@ func (g *Gateway) Close() {
 }
 
 // Admit returns an address at which one job can read and write its service's entries. That ends with revoke, since a build may print it.
-func (g *Gateway) Admit(service string) (url string, revoke func()) {
+// The time of the service's creation keeps it from the entries of a deleted one with the same name.
+func (g *Gateway) Admit(service string, createdMs int64) (url string, revoke func()) {
 	secret := rand.Text()
-	g.tenants.Store(secret, service)
+	root := key{service: service}
+	if createdMs != 0 {
+		root.path = fmt.Sprint(createdMs, "\x00")
+	}
+	g.tenants.Store(secret, root)
 	return "http://" + g.listener.Addr().String() + "/" + secret, func() { g.tenants.Delete(secret) }
 }
 
@@ -87,14 +92,16 @@ func (g *Gateway) Generation() string {
 
 func (g *Gateway) serve(w http.ResponseWriter, r *http.Request) {
 	secret, path, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
-	service, admitted := g.tenants.Load(secret)
+	tenant, admitted := g.tenants.Load(secret)
+	entry, _ := tenant.(key)
+	entry.path += path
 	switch {
 	case !admitted:
 		http.Error(w, "use the address in $FLEETWAVE_CACHE", http.StatusForbidden)
 	case r.Method == http.MethodGet:
-		g.get(w, r, key{service.(string), path})
+		g.get(w, r, entry)
 	case r.Method == http.MethodPut:
-		g.put(w, r, key{service.(string), path})
+		g.put(w, r, entry)
 	case r.Method == http.MethodHead: // ccache asks that before it writes. It has just had a miss, so it should write.
 		http.NotFound(w, r)
 	case r.Method == "PROPFIND": // sccache speaks WebDAV, and makes sure of an entry's folder.

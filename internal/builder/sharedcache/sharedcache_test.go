@@ -44,7 +44,7 @@ func gatewayTo(t *testing.T, handler http.Handler) *Gateway {
 }
 
 func urlAt(g *Gateway, service string) string {
-	url, _ := g.Admit(service)
+	url, _ := g.Admit(service, 0)
 	return url
 }
 
@@ -76,7 +76,11 @@ func TestAnEntryReachesOnlyTheBuildsOfItsService(t *testing.T) {
 	if code, _ := ask(t, "PUT", "http://"+one.listener.Addr().String()+"/search/entry", "wrong"); code != http.StatusForbidden {
 		t.Errorf("a caller without the secret gets %d", code)
 	}
-	printed, revoke := one.Admit("search")
+	successor, _ := other.Admit("search", 7)
+	if code, _ := ask(t, "GET", successor+"/entry", ""); code != http.StatusNotFound {
+		t.Errorf("a later service of the same name gets %d", code)
+	}
+	printed, revoke := one.Admit("search", 0)
 	revoke()
 	if code, _ := ask(t, "PUT", printed+"/entry", "wrong"); code != http.StatusForbidden {
 		t.Errorf("the secret of a job that has ended gets %d", code)
