@@ -1326,6 +1326,8 @@ func (x *GetServiceRequest) GetWithBranch() bool {
 type GetServiceResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Service *Service               `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	// When the service was created, which tells it from a deleted one of the same name. Zero if that was under version 0.5.0 or an earlier one.
+	CreatedUnixMs int64 `protobuf:"varint,12700,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
 	// With run.once: the latest run.
 	SingleRun     *SingleRun `protobuf:"bytes,10600,opt,name=single_run,json=singleRun,proto3" json:"single_run,omitempty"`
 	Goal          *GoalView  `protobuf:"bytes,2,opt,name=goal,proto3" json:"goal,omitempty"`
@@ -1417,6 +1419,13 @@ func (x *GetServiceResponse) GetService() *Service {
 		return x.Service
 	}
 	return nil
+}
+
+func (x *GetServiceResponse) GetCreatedUnixMs() int64 {
+	if x != nil {
+		return x.CreatedUnixMs
+	}
+	return 0
 }
 
 func (x *GetServiceResponse) GetSingleRun() *SingleRun {
@@ -10836,10 +10845,10 @@ const file_control_proto_rawDesc = "" +
 	"\x11GetServiceRequest\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1f\n" +
 	"\vwith_branch\x18\x02 \x01(\bR\n" +
-	"withBranch\"\xd8\n" +
-	"\n" +
+	"withBranch\"\x81\v\n" +
 	"\x12GetServiceResponse\x12/\n" +
-	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x127\n" +
+	"\aservice\x18\x01 \x01(\v2\x15.fleetwave.v1.ServiceR\aservice\x12'\n" +
+	"\x0fcreated_unix_ms\x18\x9cc \x01(\x03R\rcreatedUnixMs\x127\n" +
 	"\n" +
 	"single_run\x18\xe8R \x01(\v2\x17.fleetwave.v1.SingleRunR\tsingleRun\x12*\n" +
 	"\x04goal\x18\x02 \x01(\v2\x16.fleetwave.v1.GoalViewR\x04goal\x12%\n" +

@@ -11,6 +11,7 @@ Every such failure is reported at once, marked as unclear. It makes a suspect, a
 
 1. A suspect that fails beside its control is built again with all of the builder's slots (TN13).
 2. If either failure is unclear, the control's output is removed first, and the control is built again afterwards.
+3. While the two run side by side, even an error of the builder's own counts as unclear. One side may have filled the disk while the other's checkout was being made, and the job would otherwise be let go each time.
 
 ## Options
 

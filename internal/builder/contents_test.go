@@ -31,6 +31,12 @@ func TestAHeldLineLeavesAUnionFile(t *testing.T) {
 	}
 }
 
+func TestALineThatBothSidesAddIsThereOnce(t *testing.T) {
+	if united, clean := unite([]string{"gone"}, []string{"back"}, []string{"gone", "back"}); !clean || len(united) != 1 {
+		t.Errorf("the lines are %q", united)
+	}
+}
+
 func TestARevertKeepsWhatHasShippedWithoutTheCulprit(t *testing.T) {
 	w := newRevertWorld(t)
 	w.change("b.txt", "off\none")

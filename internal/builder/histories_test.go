@@ -215,8 +215,11 @@ func (h *history) checkBuild(m *mirror) {
 	}
 	got, want := h.read(m, tree), h.replay(count, nil)
 	for _, e := range all[0].edits {
+		isRelanded := slices.ContainsFunc(h.steps[:count], func(s step) bool {
+			return s.Commit != all[0].Commit && slices.ContainsFunc(s.edits, func(o edit) bool { return o.to == e.to })
+		})
 		// Builds leave alone a file outside the paths that has been edited since.
-		if e.to != "" && strings.Contains(got[e.key]+"n", e.to+"n") && !strings.HasPrefix(e.key, "other/") {
+		if e.to != "" && !isRelanded && strings.Contains(got[e.key]+"n", e.to+"n") && !strings.HasPrefix(e.key, "other/") {
 			h.t.Fatalf("%s without %v still has %v", tip, all[0], e)
 		}
 		delete(got, e.key)

@@ -34,8 +34,16 @@ func (o *outcome) record(output *artifact.Source, err error) (own error) {
 	return own
 }
 
+// recordBeside is record for an attempt that has run beside another. That one may have filled the disk, so any error is an unclear failure.
+func (o *outcome) recordBeside(ctx context.Context, output *artifact.Source, err error) (own error) {
+	if own = o.record(output, err); own != nil && ctx.Err() == nil {
+		return o.record(nil, unclearFailure("%v", own))
+	}
+	return own
+}
+
 // makeOutputBeside is makeOutput for a trial. It builds a control at the same time, or just before if there is only one slot, so
-// that whatever is wrong outside the two commits is wrong for both. If this builder fails at either, it stops the other.
+// that whatever is wrong outside the two commits is wrong for both. If this builder fails at either even alone, it reports neither.
 func (a attempt) makeOutputBeside(ctx context.Context, control attempt, repeatedElsewhere bool) (*artifact.Source, outcome, error) {
 	controlLog := &tail.Buffer{MaxBytes: controlLogBytes}
 	control.log = controlLog
@@ -48,7 +56,8 @@ func (a attempt) makeOutputBeside(ctx context.Context, control attempt, repeated
 	defer cutShort(nil)
 	began := time.Now()
 	both.Go(func() error {
-		err := other.record(control.makeOutputInSlot(together))
+		output, err := control.makeOutputInSlot(together)
+		err = other.recordBeside(together, output, err)
 		if other.failure == "" && a.slots.count > 1 {
 			// A build that hangs here would be repeated alone in any case, so that need not wait for a whole timeout.
 			grace := time.AfterFunc(max(2*time.Since(began), a.timeout()/10), func() { cutShort(errCutShort) })
@@ -64,7 +73,7 @@ func (a attempt) makeOutputBeside(ctx context.Context, control attempt, repeated
 			output, err = a.makeOutputAlone(together)
 			wasAlone = true
 		}
-		return own.record(output, err)
+		return own.recordBeside(together, output, err)
 	})
 	err := both.Wait()
 
@@ -78,7 +87,7 @@ func (a attempt) makeOutputBeside(ctx context.Context, control attempt, repeated
 		if err = own.record(a.makeOutputAlone(ctx)); err == nil {
 			err = other.record(control.makeOutputAlone(ctx))
 		}
-	case wasAlone:
+	case wasAlone && !other.unclear:
 	case own.failure != "" && other.failure == "" && repeatedElsewhere:
 		fmt.Fprintln(a.log, "\nfleetwave: it has failed beside another build, which counts only if it also fails alone on another builder")
 	case own.failure != "" && other.failure == "":

@@ -85,15 +85,8 @@ func unite(base, ours, theirs []string) (united []string, clean bool) {
 	ourKept, ourAdded := align(base, ours)
 	theirKept, theirAdded := align(base, theirs)
 	var ourNew, theirNew []string // what stands in the place of the lines that each is removing
+	from := 0                     // the first place after the last line that both keep
 	for i := range len(base) + 1 {
-		switch {
-		case hasAll(ourAdded[i], theirAdded[i]):
-			united = append(united, ourAdded[i]...)
-		case hasAll(theirAdded[i], ourAdded[i]):
-			united = append(united, theirAdded[i]...)
-		default:
-			united = slices.Concat(united, ourAdded[i], theirAdded[i])
-		}
 		if i == 0 || ourKept[i-1] {
 			ourNew = ourAdded[i]
 		}
@@ -101,14 +94,29 @@ func unite(base, ours, theirs []string) (united []string, clean bool) {
 			theirNew = theirAdded[i]
 		}
 		switch {
-		case i == len(base):
-		case ourKept[i] && theirKept[i]:
-			united = append(united, base[i])
+		case i == len(base) || ourKept[i] && theirKept[i]:
+			united = append(united, joinAdditions(ourAdded[from:i+1], theirAdded[from:i+1])...)
+			united = append(united, base[i:min(i+1, len(base))]...)
+			from = i + 1
 		case !ourKept[i] && !theirKept[i] && !slices.Equal(ourNew, theirNew):
 			return nil, false
 		}
 	}
 	return united, true
+}
+
+// joinAdditions takes what each side has added at some consecutive places. If one has all that the other has, it is not added twice.
+func joinAdditions(ours, theirs [][]string) (joined []string) {
+	switch allOurs, allTheirs := slices.Concat(ours...), slices.Concat(theirs...); {
+	case hasAll(allOurs, allTheirs):
+		return allOurs
+	case hasAll(allTheirs, allOurs):
+		return allTheirs
+	}
+	for i := range ours {
+		joined = slices.Concat(joined, ours[i], theirs[i])
+	}
+	return joined
 }
 
 // maxComparisons bounds the memory that align takes.

@@ -16,6 +16,7 @@ Merges in the mirror run the builder itself as the driver for `union`. It keeps 
 
 To treat each such case as a conflict would have been simpler, but every later commit that adds to a changelog would then wait for the held one.
 The first driver resolved a conflict only if one side had done nothing but add lines. A held line then could not be taken out once its neighbour had been reverted, which two culprits in a row bring about. The driver now aligns each side with the base, line by line.
+Random histories then showed that it added a line twice if both sides had brought it back, at neighbouring places.
 
 ## Cost
 

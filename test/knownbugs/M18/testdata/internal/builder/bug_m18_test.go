@@ -10,6 +10,7 @@ import (
 
 func TestBugM18DamageBeforeHashingShips(t *testing.T) {
 	w := newWorld(t)
+	w.service.Source.PlainCheckout = true // The test could not reach a file under an overlay.
 	b := w.builder(Config{})
 	written, damaged := filepath.Join(t.TempDir(), "written"), filepath.Join(t.TempDir(), "damaged")
 	commit := w.script(fmt.Sprintf(`echo sound > out; ln -s "$PWD/out" %s; until test -e %s; do sleep 0.05; done`, written, damaged))
