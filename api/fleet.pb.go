@@ -3417,6 +3417,8 @@ type Policy struct {
 	IgnoreSlow *IgnoreSlow `protobuf:"bytes,9300,opt,name=ignore_slow,json=ignoreSlow,proto3" json:"ignore_slow,omitempty"`
 	// Hosts stop a program that has been rolled back before they start its successor, as if every rollback had stop_first.
 	StopFirstOnRollback bool `protobuf:"varint,8200,opt,name=stop_first_on_rollback,json=stopFirstOnRollback,proto3" json:"stop_first_on_rollback,omitempty"`
+	// The file says `stop_first_on_rollback: false`, so only an operator has a healthy program stopped first.
+	NeverStopFirst bool `protobuf:"varint,13500,opt,name=never_stop_first,json=neverStopFirst,proto3" json:"never_stop_first,omitempty"`
 	// By label: the most hosts with one value of it that may be switching at once.
 	MaxUnavailablePer map[string]*Amount `protobuf:"bytes,10500,rep,name=max_unavailable_per,json=maxUnavailablePer,proto3" json:"max_unavailable_per,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// By label: how many hosts with each value must stay healthy. The empty label stands for the whole service. The default is one for
@@ -3543,6 +3545,13 @@ func (x *Policy) GetIgnoreSlow() *IgnoreSlow {
 func (x *Policy) GetStopFirstOnRollback() bool {
 	if x != nil {
 		return x.StopFirstOnRollback
+	}
+	return false
+}
+
+func (x *Policy) GetNeverStopFirst() bool {
+	if x != nil {
+		return x.NeverStopFirst
 	}
 	return false
 }
@@ -4816,6 +4825,8 @@ type Goal struct {
 	// An operator's order: a program of a release with this sequence or a lower one, if that has been rolled back, is stopped before its
 	// successor starts.
 	StopFirstThrough uint64 `protobuf:"varint,640,opt,name=stop_first_through,json=stopFirstThrough,proto3" json:"stop_first_through,omitempty"`
+	// By the id of such a release: the hosts that the leader has told the same, for when the stable release fails to start beside it.
+	StopFirstHosts map[string][]byte `protobuf:"bytes,13503,rep,name=stop_first_hosts,json=stopFirstHosts,proto3" json:"stop_first_hosts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The service's file does not state start-first. So a host stops a program first if its successor would write to the same files.
 	ForbidsSharing bool `protobuf:"varint,757,opt,name=forbids_sharing,json=forbidsSharing,proto3" json:"forbids_sharing,omitempty"`
 	// The run.drain that the service's file states, or zero. It ends the wait for a program whose host no rollout reaches.
@@ -4833,6 +4844,11 @@ type Goal struct {
 	// Releases with this sequence or a lower one have a home that is data, whatever they state. It is the highest number until an
 	// operator abandons the home, and zero if the service's home has never been data.
 	DataHomeThrough uint64 `protobuf:"varint,8100,opt,name=data_home_through,json=dataHomeThrough,proto3" json:"data_home_through,omitempty"`
+	// For a service that version 0.4.0 stored, while it may keep files in a home: the sequence of its last release from then, and its run.user.
+	FormerHomeThrough uint64 `protobuf:"varint,13500,opt,name=former_home_through,json=formerHomeThrough,proto3" json:"former_home_through,omitempty"`
+	FormerHomeUser    string `protobuf:"bytes,13501,opt,name=former_home_user,json=formerHomeUser,proto3" json:"former_home_user,omitempty"`
+	// The latest releases that hosts were recalled from without a bar, each as a fleet.RollbackDigest.
+	RecentRollbacks []byte `protobuf:"bytes,13502,opt,name=recent_rollbacks,json=recentRollbacks,proto3" json:"recent_rollbacks,omitempty"`
 	// Absent if no host's switch is deferred.
 	Deferral *Deferral `protobuf:"bytes,10500,opt,name=deferral,proto3" json:"deferral,omitempty"`
 	// Present if a host must ask for a turn before it stops a healthy program for a reason of its own.
@@ -5010,6 +5026,13 @@ func (x *Goal) GetStopFirstThrough() uint64 {
 	return 0
 }
 
+func (x *Goal) GetStopFirstHosts() map[string][]byte {
+	if x != nil {
+		return x.StopFirstHosts
+	}
+	return nil
+}
+
 func (x *Goal) GetForbidsSharing() bool {
 	if x != nil {
 		return x.ForbidsSharing
@@ -5064,6 +5087,27 @@ func (x *Goal) GetDataHomeThrough() uint64 {
 		return x.DataHomeThrough
 	}
 	return 0
+}
+
+func (x *Goal) GetFormerHomeThrough() uint64 {
+	if x != nil {
+		return x.FormerHomeThrough
+	}
+	return 0
+}
+
+func (x *Goal) GetFormerHomeUser() string {
+	if x != nil {
+		return x.FormerHomeUser
+	}
+	return ""
+}
+
+func (x *Goal) GetRecentRollbacks() []byte {
+	if x != nil {
+		return x.RecentRollbacks
+	}
+	return nil
 }
 
 func (x *Goal) GetDeferral() *Deferral {
@@ -8407,7 +8451,7 @@ type Round_Side struct {
 
 func (x *Round_Side) Reset() {
 	*x = Round_Side{}
-	mi := &file_fleet_proto_msgTypes[77]
+	mi := &file_fleet_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8419,7 +8463,7 @@ func (x *Round_Side) String() string {
 func (*Round_Side) ProtoMessage() {}
 
 func (x *Round_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[77]
+	mi := &file_fleet_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8780,7 +8824,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.fleetwave.v1.ValuesR\x05value:\x028\x01\"\x1f\n" +
 	"\x06Values\x12\x15\n" +
-	"\x06any_of\x18\x01 \x03(\tR\x05anyOf\"\xdc\a\n" +
+	"\x06any_of\x18\x01 \x03(\tR\x05anyOf\"\x87\b\n" +
 	"\x06Policy\x12#\n" +
 	"\rwaves_percent\x18\x01 \x03(\x01R\fwavesPercent\x12\x17\n" +
 	"\abake_ms\x18\x02 \x01(\x03R\x06bakeMs\x12\x1f\n" +
@@ -8796,7 +8840,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\rignore_silent\x18\xa2\x01 \x01(\v2\x1a.fleetwave.v1.IgnoreSilentR\fignoreSilent\x12:\n" +
 	"\vignore_slow\x18\xd4H \x01(\v2\x18.fleetwave.v1.IgnoreSlowR\n" +
 	"ignoreSlow\x124\n" +
-	"\x16stop_first_on_rollback\x18\x88@ \x01(\bR\x13stopFirstOnRollback\x12\\\n" +
+	"\x16stop_first_on_rollback\x18\x88@ \x01(\bR\x13stopFirstOnRollback\x12)\n" +
+	"\x10never_stop_first\x18\xbci \x01(\bR\x0eneverStopFirst\x12\\\n" +
 	"\x13max_unavailable_per\x18\x84R \x03(\v2+.fleetwave.v1.Policy.MaxUnavailablePerEntryR\x11maxUnavailablePer\x12F\n" +
 	"\vmin_healthy\x18\x85R \x03(\v2$.fleetwave.v1.Policy.MinHealthyEntryR\n" +
 	"minHealthy\x1aZ\n" +
@@ -8959,7 +9004,7 @@ const file_fleet_proto_rawDesc = "" +
 	"\x14PRIORITY_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11PRIORITY_ROLLBACK\x10\x01\x12\x11\n" +
 	"\rPRIORITY_NEXT\x10\x02\x12\x12\n" +
-	"\x0ePRIORITY_SPARE\x10\x03\"\x9e\v\n" +
+	"\x0ePRIORITY_SPARE\x10\x03\"\xbc\r\n" +
 	"\x04Goal\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x127\n" +
 	"\n" +
@@ -8982,7 +9027,8 @@ const file_fleet_proto_rawDesc = "" +
 	"\n" +
 	"older_good\x18\x0e \x03(\tR\tolderGood\x12\x1d\n" +
 	"\tdismissal\x18\xd8\x04 \x01(\bR\tdismissal\x12-\n" +
-	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12(\n" +
+	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12Q\n" +
+	"\x10stop_first_hosts\x18\xbfi \x03(\v2&.fleetwave.v1.Goal.StopFirstHostsEntryR\x0estopFirstHosts\x12(\n" +
 	"\x0fforbids_sharing\x18\xf5\x05 \x01(\bR\x0eforbidsSharing\x12'\n" +
 	"\x0fstated_drain_ms\x18\xf6\x05 \x01(\x03R\rstatedDrainMs\x12 \n" +
 	"\vrecent_bars\x18\xa8- \x01(\fR\n" +
@@ -8991,7 +9037,10 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05stops\x18\x802 \x01(\v2\x13.fleetwave.v1.StopsR\x05stops\x12<\n" +
 	"\x0erunning_policy\x18\x8c. \x01(\v2\x14.fleetwave.v1.PolicyR\rrunningPolicy\x120\n" +
 	"\x13running_comparisons\x18\x8d. \x01(\fR\x12runningComparisons\x12+\n" +
-	"\x11data_home_through\x18\xa4? \x01(\x04R\x0fdataHomeThrough\x123\n" +
+	"\x11data_home_through\x18\xa4? \x01(\x04R\x0fdataHomeThrough\x12/\n" +
+	"\x13former_home_through\x18\xbci \x01(\x04R\x11formerHomeThrough\x12)\n" +
+	"\x10former_home_user\x18\xbdi \x01(\tR\x0eformerHomeUser\x12*\n" +
+	"\x10recent_rollbacks\x18\xbei \x01(\fR\x0frecentRollbacks\x123\n" +
 	"\bdeferral\x18\x84R \x01(\v2\x16.fleetwave.v1.DeferralR\bdeferral\x12:\n" +
 	"\vasked_turns\x18\x85R \x01(\v2\x18.fleetwave.v1.AskedTurnsR\n" +
 	"askedTurns\x12 \n" +
@@ -9000,7 +9049,10 @@ const file_fleet_proto_rawDesc = "" +
 	"\areaders\x18\xa6T \x03(\tR\areaders\x1aA\n" +
 	"\x13UnchangedSinceEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"g\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
+	"\x13StopFirstHostsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"g\n" +
 	"\x05Stops\x12\x16\n" +
 	"\x06frozen\x18\x01 \x01(\bR\x06frozen\x12\x16\n" +
 	"\x06paused\x18\x02 \x01(\bR\x06paused\x12\x18\n" +
@@ -9435,7 +9487,7 @@ func file_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 18)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),               // 0: fleetwave.v1.Role
 	(Outcome)(0),            // 1: fleetwave.v1.Outcome
@@ -9532,21 +9584,22 @@ var file_fleet_proto_goTypes = []any{
 	nil,                     // 92: fleetwave.v1.Comparison.HeadersEntry
 	nil,                     // 93: fleetwave.v1.Comparison.HeaderSecretsEntry
 	nil,                     // 94: fleetwave.v1.Goal.UnchangedSinceEntry
-	(*Round_Side)(nil),      // 95: fleetwave.v1.Round.Side
-	(*HostDrain)(nil),       // 96: fleetwave.v1.HostDrain
-	(*Family)(nil),          // 97: fleetwave.v1.Family
-	(*TryPolicy)(nil),       // 98: fleetwave.v1.TryPolicy
-	(*Advertise)(nil),       // 99: fleetwave.v1.Advertise
-	(*Shipment)(nil),        // 100: fleetwave.v1.Shipment
-	(*SingleRun)(nil),       // 101: fleetwave.v1.SingleRun
-	(*Deferral)(nil),        // 102: fleetwave.v1.Deferral
-	(*AskedTurns)(nil),      // 103: fleetwave.v1.AskedTurns
-	(*Tryout)(nil),          // 104: fleetwave.v1.Tryout
-	(*Awaited)(nil),         // 105: fleetwave.v1.Awaited
-	(*Waiver)(nil),          // 106: fleetwave.v1.Waiver
-	(RunDoubt)(0),           // 107: fleetwave.v1.RunDoubt
-	(*CommitState)(nil),     // 108: fleetwave.v1.CommitState
-	(*Read)(nil),            // 109: fleetwave.v1.Read
+	nil,                     // 95: fleetwave.v1.Goal.StopFirstHostsEntry
+	(*Round_Side)(nil),      // 96: fleetwave.v1.Round.Side
+	(*HostDrain)(nil),       // 97: fleetwave.v1.HostDrain
+	(*Family)(nil),          // 98: fleetwave.v1.Family
+	(*TryPolicy)(nil),       // 99: fleetwave.v1.TryPolicy
+	(*Advertise)(nil),       // 100: fleetwave.v1.Advertise
+	(*Shipment)(nil),        // 101: fleetwave.v1.Shipment
+	(*SingleRun)(nil),       // 102: fleetwave.v1.SingleRun
+	(*Deferral)(nil),        // 103: fleetwave.v1.Deferral
+	(*AskedTurns)(nil),      // 104: fleetwave.v1.AskedTurns
+	(*Tryout)(nil),          // 105: fleetwave.v1.Tryout
+	(*Awaited)(nil),         // 106: fleetwave.v1.Awaited
+	(*Waiver)(nil),          // 107: fleetwave.v1.Waiver
+	(RunDoubt)(0),           // 108: fleetwave.v1.RunDoubt
+	(*CommitState)(nil),     // 109: fleetwave.v1.CommitState
+	(*Read)(nil),            // 110: fleetwave.v1.Read
 }
 var file_fleet_proto_depIdxs = []int32{
 	3,   // 0: fleetwave.v1.Exclusion.ends:type_name -> fleetwave.v1.Node.ExclusionEnds
@@ -9556,7 +9609,7 @@ var file_fleet_proto_depIdxs = []int32{
 	20,  // 4: fleetwave.v1.Node.exclusions:type_name -> fleetwave.v1.Exclusion
 	22,  // 5: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
 	23,  // 6: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
-	96,  // 7: fleetwave.v1.Node.drain:type_name -> fleetwave.v1.HostDrain
+	97,  // 7: fleetwave.v1.Node.drain:type_name -> fleetwave.v1.HostDrain
 	79,  // 8: fleetwave.v1.Node.labels_since_loss:type_name -> fleetwave.v1.LabelChanges
 	0,   // 9: fleetwave.v1.Scope.everywhere:type_name -> fleetwave.v1.Role
 	81,  // 10: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
@@ -9572,9 +9625,9 @@ var file_fleet_proto_depIdxs = []int32{
 	35,  // 20: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
 	41,  // 21: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
 	43,  // 22: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
-	97,  // 23: fleetwave.v1.Service.family:type_name -> fleetwave.v1.Family
+	98,  // 23: fleetwave.v1.Service.family:type_name -> fleetwave.v1.Family
 	31,  // 24: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
-	98,  // 25: fleetwave.v1.Service.try:type_name -> fleetwave.v1.TryPolicy
+	99,  // 25: fleetwave.v1.Service.try:type_name -> fleetwave.v1.TryPolicy
 	41,  // 26: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
 	32,  // 27: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
 	4,   // 28: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
@@ -9592,7 +9645,7 @@ var file_fleet_proto_depIdxs = []int32{
 	84,  // 40: fleetwave.v1.Run.reads:type_name -> fleetwave.v1.Run.ReadsEntry
 	85,  // 41: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
 	9,   // 42: fleetwave.v1.Run.home:type_name -> fleetwave.v1.Run.Home
-	99,  // 43: fleetwave.v1.Run.advertise:type_name -> fleetwave.v1.Advertise
+	100, // 43: fleetwave.v1.Run.advertise:type_name -> fleetwave.v1.Advertise
 	41,  // 44: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
 	86,  // 45: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
 	87,  // 46: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
@@ -9624,9 +9677,9 @@ var file_fleet_proto_depIdxs = []int32{
 	73,  // 72: fleetwave.v1.Build.trees:type_name -> fleetwave.v1.Tree
 	11,  // 73: fleetwave.v1.Build.readiness:type_name -> fleetwave.v1.Build.Readiness
 	35,  // 74: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	100, // 75: fleetwave.v1.Release.shipment:type_name -> fleetwave.v1.Shipment
+	101, // 75: fleetwave.v1.Release.shipment:type_name -> fleetwave.v1.Shipment
 	12,  // 76: fleetwave.v1.Stage.priority:type_name -> fleetwave.v1.Stage.Priority
-	101, // 77: fleetwave.v1.Goal.single_run:type_name -> fleetwave.v1.SingleRun
+	102, // 77: fleetwave.v1.Goal.single_run:type_name -> fleetwave.v1.SingleRun
 	41,  // 78: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
 	57,  // 79: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
 	53,  // 80: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
@@ -9635,101 +9688,102 @@ var file_fleet_proto_depIdxs = []int32{
 	54,  // 83: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
 	35,  // 84: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
 	49,  // 85: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	56,  // 86: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
-	43,  // 87: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
-	102, // 88: fleetwave.v1.Goal.deferral:type_name -> fleetwave.v1.Deferral
-	103, // 89: fleetwave.v1.Goal.asked_turns:type_name -> fleetwave.v1.AskedTurns
-	53,  // 90: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	53,  // 91: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	54,  // 92: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	58,  // 93: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	53,  // 94: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	53,  // 95: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	53,  // 96: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	53,  // 97: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	43,  // 98: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	19,  // 99: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	62,  // 100: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	63,  // 101: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	68,  // 102: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	61,  // 103: fleetwave.v1.Rollout.host_notes:type_name -> fleetwave.v1.HostNotes
-	19,  // 104: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	19,  // 105: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,   // 106: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,   // 107: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	19,  // 108: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	19,  // 109: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	67,  // 110: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	13,  // 111: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
-	19,  // 112: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
-	19,  // 113: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
-	60,  // 114: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	48,  // 115: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	72,  // 116: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	72,  // 117: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	64,  // 118: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
-	66,  // 119: fleetwave.v1.Notification.pin:type_name -> fleetwave.v1.PinStatus
-	104, // 120: fleetwave.v1.Notification.tryout:type_name -> fleetwave.v1.Tryout
-	19,  // 121: fleetwave.v1.PinStatus.since:type_name -> fleetwave.v1.Stamp
-	19,  // 122: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	19,  // 123: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	19,  // 124: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	19,  // 125: fleetwave.v1.Revert.last_refused:type_name -> fleetwave.v1.Stamp
-	70,  // 126: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
-	14,  // 127: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
-	19,  // 128: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
-	19,  // 129: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	19,  // 130: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	19,  // 131: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	69,  // 132: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	71,  // 133: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
-	72,  // 134: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	19,  // 135: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	48,  // 136: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	74,  // 137: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
-	77,  // 138: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
-	78,  // 139: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
-	105, // 140: fleetwave.v1.Commit.awaited:type_name -> fleetwave.v1.Awaited
-	19,  // 141: fleetwave.v1.Commit.let_through:type_name -> fleetwave.v1.Stamp
-	106, // 142: fleetwave.v1.Commit.waiver:type_name -> fleetwave.v1.Waiver
-	107, // 143: fleetwave.v1.Commit.run_doubt:type_name -> fleetwave.v1.RunDoubt
-	71,  // 144: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
-	19,  // 145: fleetwave.v1.Commit.probe_excused:type_name -> fleetwave.v1.Stamp
-	108, // 146: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
-	19,  // 147: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
-	19,  // 148: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
-	19,  // 149: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
-	76,  // 150: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
-	76,  // 151: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
-	76,  // 152: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
-	75,  // 153: fleetwave.v1.Trial.hearing:type_name -> fleetwave.v1.Hearing
-	76,  // 154: fleetwave.v1.Hearing.open:type_name -> fleetwave.v1.Round
-	76,  // 155: fleetwave.v1.Hearing.lost:type_name -> fleetwave.v1.Round
-	19,  // 156: fleetwave.v1.Hearing.last_setback:type_name -> fleetwave.v1.Stamp
-	95,  // 157: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
-	95,  // 158: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
-	19,  // 159: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
-	19,  // 160: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
-	19,  // 161: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
-	15,  // 162: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
-	95,  // 163: fleetwave.v1.Round.repeat:type_name -> fleetwave.v1.Round.Side
-	16,  // 164: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
-	17,  // 165: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
-	19,  // 166: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
-	0,   // 167: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	39,  // 168: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	109, // 169: fleetwave.v1.Run.ReadsEntry.value:type_name -> fleetwave.v1.Read
-	36,  // 170: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	39,  // 171: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	42,  // 172: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	44,  // 173: fleetwave.v1.Policy.MaxUnavailablePerEntry.value:type_name -> fleetwave.v1.Amount
-	73,  // 174: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
-	10,  // 175: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	176, // [176:176] is the sub-list for method output_type
-	176, // [176:176] is the sub-list for method input_type
-	176, // [176:176] is the sub-list for extension type_name
-	176, // [176:176] is the sub-list for extension extendee
-	0,   // [0:176] is the sub-list for field type_name
+	95,  // 86: fleetwave.v1.Goal.stop_first_hosts:type_name -> fleetwave.v1.Goal.StopFirstHostsEntry
+	56,  // 87: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
+	43,  // 88: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
+	103, // 89: fleetwave.v1.Goal.deferral:type_name -> fleetwave.v1.Deferral
+	104, // 90: fleetwave.v1.Goal.asked_turns:type_name -> fleetwave.v1.AskedTurns
+	53,  // 91: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	53,  // 92: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	54,  // 93: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	58,  // 94: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	53,  // 95: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	53,  // 96: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	53,  // 97: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	53,  // 98: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	43,  // 99: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	19,  // 100: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	62,  // 101: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	63,  // 102: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	68,  // 103: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	61,  // 104: fleetwave.v1.Rollout.host_notes:type_name -> fleetwave.v1.HostNotes
+	19,  // 105: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	19,  // 106: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,   // 107: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,   // 108: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	19,  // 109: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	19,  // 110: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	67,  // 111: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	13,  // 112: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
+	19,  // 113: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
+	19,  // 114: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
+	60,  // 115: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	48,  // 116: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	72,  // 117: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	72,  // 118: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	64,  // 119: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
+	66,  // 120: fleetwave.v1.Notification.pin:type_name -> fleetwave.v1.PinStatus
+	105, // 121: fleetwave.v1.Notification.tryout:type_name -> fleetwave.v1.Tryout
+	19,  // 122: fleetwave.v1.PinStatus.since:type_name -> fleetwave.v1.Stamp
+	19,  // 123: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	19,  // 124: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	19,  // 125: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	19,  // 126: fleetwave.v1.Revert.last_refused:type_name -> fleetwave.v1.Stamp
+	70,  // 127: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
+	14,  // 128: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
+	19,  // 129: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	19,  // 130: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	19,  // 131: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	19,  // 132: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	69,  // 133: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	71,  // 134: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	72,  // 135: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	19,  // 136: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	48,  // 137: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	74,  // 138: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
+	77,  // 139: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
+	78,  // 140: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
+	106, // 141: fleetwave.v1.Commit.awaited:type_name -> fleetwave.v1.Awaited
+	19,  // 142: fleetwave.v1.Commit.let_through:type_name -> fleetwave.v1.Stamp
+	107, // 143: fleetwave.v1.Commit.waiver:type_name -> fleetwave.v1.Waiver
+	108, // 144: fleetwave.v1.Commit.run_doubt:type_name -> fleetwave.v1.RunDoubt
+	71,  // 145: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
+	19,  // 146: fleetwave.v1.Commit.probe_excused:type_name -> fleetwave.v1.Stamp
+	109, // 147: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
+	19,  // 148: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
+	19,  // 149: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
+	19,  // 150: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
+	76,  // 151: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
+	76,  // 152: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
+	76,  // 153: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
+	75,  // 154: fleetwave.v1.Trial.hearing:type_name -> fleetwave.v1.Hearing
+	76,  // 155: fleetwave.v1.Hearing.open:type_name -> fleetwave.v1.Round
+	76,  // 156: fleetwave.v1.Hearing.lost:type_name -> fleetwave.v1.Round
+	19,  // 157: fleetwave.v1.Hearing.last_setback:type_name -> fleetwave.v1.Stamp
+	96,  // 158: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
+	96,  // 159: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
+	19,  // 160: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
+	19,  // 161: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
+	19,  // 162: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
+	15,  // 163: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
+	96,  // 164: fleetwave.v1.Round.repeat:type_name -> fleetwave.v1.Round.Side
+	16,  // 165: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
+	17,  // 166: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
+	19,  // 167: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
+	0,   // 168: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	39,  // 169: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	110, // 170: fleetwave.v1.Run.ReadsEntry.value:type_name -> fleetwave.v1.Read
+	36,  // 171: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	39,  // 172: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	42,  // 173: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	44,  // 174: fleetwave.v1.Policy.MaxUnavailablePerEntry.value:type_name -> fleetwave.v1.Amount
+	73,  // 175: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
+	10,  // 176: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	177, // [177:177] is the sub-list for method output_type
+	177, // [177:177] is the sub-list for method input_type
+	177, // [177:177] is the sub-list for extension type_name
+	177, // [177:177] is the sub-list for extension extendee
+	0,   // [0:177] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -9751,7 +9805,7 @@ func file_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
 			NumEnums:      18,
-			NumMessages:   78,
+			NumMessages:   79,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

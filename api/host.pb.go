@@ -1408,8 +1408,13 @@ type StartProgram struct {
 	StopAtNs int64 `protobuf:"varint,12100,opt,name=stop_at_ns,json=stopAtNs,proto3" json:"stop_at_ns,omitempty"`
 	// A rollback of the agent may bring a supervisor that does not know a program's own temporary folders.
 	MayLoseOwnFolders bool `protobuf:"varint,12101,opt,name=may_lose_own_folders,json=mayLoseOwnFolders,proto3" json:"may_lose_own_folders,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With a read-only home that its file does not state: it gets the service's former home, and may write there once its predecessors have
+	// ended without leaving files. Its Program.home then says so.
+	InheritsFormerHome bool `protobuf:"varint,13500,opt,name=inherits_former_home,json=inheritsFormerHome,proto3" json:"inherits_former_home,omitempty"`
+	// The folder of run.data has had no files but the service's.
+	DataIsOwn     bool `protobuf:"varint,13501,opt,name=data_is_own,json=dataIsOwn,proto3" json:"data_is_own,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StartProgram) Reset() {
@@ -1593,6 +1598,20 @@ func (x *StartProgram) GetStopAtNs() int64 {
 func (x *StartProgram) GetMayLoseOwnFolders() bool {
 	if x != nil {
 		return x.MayLoseOwnFolders
+	}
+	return false
+}
+
+func (x *StartProgram) GetInheritsFormerHome() bool {
+	if x != nil {
+		return x.InheritsFormerHome
+	}
+	return false
+}
+
+func (x *StartProgram) GetDataIsOwn() bool {
+	if x != nil {
+		return x.DataIsOwn
 	}
 	return false
 }
@@ -2070,8 +2089,10 @@ type Program struct {
 	ByItself bool `protobuf:"varint,9400,opt,name=by_itself,json=byItself,proto3" json:"by_itself,omitempty"`
 	// Since when the path of run.advertise has failed because it is to be stopped. Zero if that is not so.
 	StopAnnouncedNs int64 `protobuf:"varint,10500,opt,name=stop_announced_ns,json=stopAnnouncedNs,proto3" json:"stop_announced_ns,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// It has got its former home by StartProgram.inherits_former_home.
+	InheritedHome bool `protobuf:"varint,13500,opt,name=inherited_home,json=inheritedHome,proto3" json:"inherited_home,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Program) Reset() {
@@ -2320,6 +2341,13 @@ func (x *Program) GetStopAnnouncedNs() int64 {
 		return x.StopAnnouncedNs
 	}
 	return 0
+}
+
+func (x *Program) GetInheritedHome() bool {
+	if x != nil {
+		return x.InheritedHome
+	}
+	return false
 }
 
 // What an agent keeps on disk about one service.
@@ -2798,7 +2826,7 @@ const file_host_proto_rawDesc = "" +
 	"\x11settings_revision\x18\x03 \x01(\x04R\x10settingsRevision\"F\n" +
 	"\aMakeWay\x12\x13\n" +
 	"\x05by_ns\x18\x01 \x01(\x03R\x04byNs\x12&\n" +
-	"\x0fhold_clients_ms\x18\x02 \x01(\x03R\rholdClientsMs\"\xcd\a\n" +
+	"\x0fhold_clients_ms\x18\x02 \x01(\x03R\rholdClientsMs\"\xa1\b\n" +
 	"\fStartProgram\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\x04R\aprogram\x12/\n" +
 	"\arelease\x18\x02 \x01(\v2\x15.fleetwave.v1.ReleaseR\arelease\x12\x13\n" +
@@ -2823,7 +2851,9 @@ const file_host_proto_rawDesc = "" +
 	"\tcandidate\x18\x80\x05 \x01(\bR\tcandidate\x12\x1d\n" +
 	"\n" +
 	"stop_at_ns\x18\xc4^ \x01(\x03R\bstopAtNs\x120\n" +
-	"\x14may_lose_own_folders\x18\xc5^ \x01(\bR\x11mayLoseOwnFolders\x1a6\n" +
+	"\x14may_lose_own_folders\x18\xc5^ \x01(\bR\x11mayLoseOwnFolders\x121\n" +
+	"\x14inherits_former_home\x18\xbci \x01(\bR\x12inheritsFormerHome\x12\x1f\n" +
+	"\vdata_is_own\x18\xbdi \x01(\bR\tdataIsOwn\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a>\n" +
@@ -2869,7 +2899,7 @@ const file_host_proto_rawDesc = "" +
 	"\arollout\x18\x02 \x01(\tR\arollout\x121\n" +
 	"\x05total\x18\x03 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x05total\x123\n" +
 	"\x06recent\x18\x04 \x01(\v2\x1b.fleetwave.v1.RequestCountsR\x06recent\x12\x1a\n" +
-	"\bcontents\x18\x05 \x01(\tR\bcontents\"\x94\n" +
+	"\bcontents\x18\x05 \x01(\tR\bcontents\"\xbc\n" +
 	"\n" +
 	"\aProgram\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
@@ -2907,7 +2937,8 @@ const file_host_proto_rawDesc = "" +
 	"\tcandidate\x18\xbf\x05 \x01(\bR\tcandidate\x12+\n" +
 	"\x04home\x18\xa4? \x01(\x0e2\x16.fleetwave.v1.Run.HomeR\x04home\x12\x1c\n" +
 	"\tby_itself\x18\xb8I \x01(\bR\bbyItself\x12+\n" +
-	"\x11stop_announced_ns\x18\x84R \x01(\x03R\x0fstopAnnouncedNs\"{\n" +
+	"\x11stop_announced_ns\x18\x84R \x01(\x03R\x0fstopAnnouncedNs\x12&\n" +
+	"\x0einherited_home\x18\xbci \x01(\bR\rinheritedHome\"{\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_STARTING\x10\x01\x12\x0f\n" +

@@ -236,6 +236,7 @@ type Command struct {
 	//	*Command_NoteBadFindings
 	//	*Command_NameOldRelease
 	//	*Command_KeepHome
+	//	*Command_StopFirstOn
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1366,6 +1367,15 @@ func (x *Command) GetKeepHome() string {
 	return ""
 }
 
+func (x *Command) GetStopFirstOn() *Recall {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_StopFirstOn); ok {
+			return x.StopFirstOn
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -1772,6 +1782,11 @@ type Command_KeepHome struct {
 	KeepHome string `protobuf:"bytes,8101,opt,name=keep_home,json=keepHome,proto3,oneof"`
 }
 
+type Command_StopFirstOn struct {
+	// Its hosts are to stop the recalled program first.
+	StopFirstOn *Recall `protobuf:"bytes,13500,opt,name=stop_first_on,json=stopFirstOn,proto3,oneof"`
+}
+
 func (*Command_BeginTerm) isCommand_Kind() {}
 
 func (*Command_MergeMemberList) isCommand_Kind() {}
@@ -1959,6 +1974,8 @@ func (*Command_NoteBadFindings) isCommand_Kind() {}
 func (*Command_NameOldRelease) isCommand_Kind() {}
 
 func (*Command_KeepHome) isCommand_Kind() {}
+
+func (*Command_StopFirstOn) isCommand_Kind() {}
 
 // A leader's first command.
 type BeginTerm struct {
@@ -4063,6 +4080,11 @@ type ServiceRecord struct {
 	PauseOrderedMs  int64 `protobuf:"varint,5802,opt,name=pause_ordered_ms,json=pauseOrderedMs,proto3" json:"pause_ordered_ms,omitempty"`
 	// The goal's field of that name.
 	DataHomeThrough uint64 `protobuf:"varint,8100,opt,name=data_home_through,json=dataHomeThrough,proto3" json:"data_home_through,omitempty"`
+	// For a service that version 0.4.0 stored: the sequence of its last release from then, and that one's run.user.
+	FormerHomeThrough uint64 `protobuf:"varint,13500,opt,name=former_home_through,json=formerHomeThrough,proto3" json:"former_home_through,omitempty"`
+	FormerHomeUser    string `protobuf:"bytes,13501,opt,name=former_home_user,json=formerHomeUser,proto3" json:"former_home_user,omitempty"`
+	// While a later stage lacks a folder that an earlier one has: the hosts that have been in a stage with it.
+	HostsWithNewFolder []byte `protobuf:"bytes,13502,opt,name=hosts_with_new_folder,json=hostsWithNewFolder,proto3" json:"hosts_with_new_folder,omitempty"`
 	// The run.data and the writable mounts with which hosts have served. It has no other settings.
 	DataFolders *Run `protobuf:"bytes,8101,opt,name=data_folders,json=dataFolders,proto3" json:"data_folders,omitempty"`
 	// No host is in two of them.
@@ -4651,6 +4673,27 @@ func (x *ServiceRecord) GetDataHomeThrough() uint64 {
 		return x.DataHomeThrough
 	}
 	return 0
+}
+
+func (x *ServiceRecord) GetFormerHomeThrough() uint64 {
+	if x != nil {
+		return x.FormerHomeThrough
+	}
+	return 0
+}
+
+func (x *ServiceRecord) GetFormerHomeUser() string {
+	if x != nil {
+		return x.FormerHomeUser
+	}
+	return ""
+}
+
+func (x *ServiceRecord) GetHostsWithNewFolder() []byte {
+	if x != nil {
+		return x.HostsWithNewFolder
+	}
+	return nil
 }
 
 func (x *ServiceRecord) GetDataFolders() *Run {
@@ -5597,8 +5640,10 @@ type Recall struct {
 	Superseded bool `protobuf:"varint,5,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	// From this time until the deadline, nothing may hold a host back: neither its turn, nor a wait for permits.
 	LastCallFleetMs int64 `protobuf:"varint,6,opt,name=last_call_fleet_ms,json=lastCallFleetMs,proto3" json:"last_call_fleet_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The hosts that the leader has told to stop its program first, since the stable release did not start beside that.
+	StopFirstHosts []byte `protobuf:"bytes,13500,opt,name=stop_first_hosts,json=stopFirstHosts,proto3" json:"stop_first_hosts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Recall) Reset() {
@@ -5671,6 +5716,13 @@ func (x *Recall) GetLastCallFleetMs() int64 {
 		return x.LastCallFleetMs
 	}
 	return 0
+}
+
+func (x *Recall) GetStopFirstHosts() []byte {
+	if x != nil {
+		return x.StopFirstHosts
+	}
+	return nil
 }
 
 type Notice struct {
@@ -7125,7 +7177,7 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\ffleetwave.v1\x1a\n" +
-	"once.proto\x1a\vafter.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\rcontrol.proto\x1a\vfleet.proto\x1a\rfreezes.proto\x1a\freport.proto\x1a\x0fvariables.proto\x1a\ftryout.proto\x1a\rrestart.proto\"\xa14\n" +
+	"once.proto\x1a\vafter.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\rcontrol.proto\x1a\vfleet.proto\x1a\rfreezes.proto\x1a\freport.proto\x1a\x0fvariables.proto\x1a\ftryout.proto\x1a\rrestart.proto\"\xde4\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12 \n" +
@@ -7278,7 +7330,8 @@ const file_log_proto_rawDesc = "" +
 	"branchRead\x12H\n" +
 	"\x11note_bad_findings\x18\x9c1 \x01(\v2\x19.fleetwave.v1.BadFindingsH\x00R\x0fnoteBadFindings\x12I\n" +
 	"\x10name_old_release\x18\xb0\x01 \x01(\v2\x1c.fleetwave.v1.NameOldReleaseH\x00R\x0enameOldRelease\x12\x1e\n" +
-	"\tkeep_home\x18\xa5? \x01(\tH\x00R\bkeepHomeB\x06\n" +
+	"\tkeep_home\x18\xa5? \x01(\tH\x00R\bkeepHome\x12;\n" +
+	"\rstop_first_on\x18\xbci \x01(\v2\x14.fleetwave.v1.RecallH\x00R\vstopFirstOnB\x06\n" +
 	"\x04kindB\x12\n" +
 	"\x10_if_file_version\"\xec\x03\n" +
 	"\tBeginTerm\x12\"\n" +
@@ -7490,7 +7543,7 @@ const file_log_proto_rawDesc = "" +
 	"\vfrom_backup\x18\xc4\x04 \x01(\bR\n" +
 	"fromBackup\x12?\n" +
 	"\rfleet_freezes\x18\xa0Q \x03(\v2\x19.fleetwave.v1.FleetFreezeR\ffleetFreezes\x12$\n" +
-	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\xf7\x1f\n" +
+	"\rdurable_index\x18\xe4\x05 \x01(\x04R\fdurableIndex\"\x87!\n" +
 	"\rServiceRecord\x12-\n" +
 	"\x12stop_first_through\x18\x80\x05 \x01(\x04R\x10stopFirstThrough\x12\x1d\n" +
 	"\tfollowers\x18\xe8R \x03(\tR\tfollowers\x12=\n" +
@@ -7578,7 +7631,10 @@ const file_log_proto_rawDesc = "" +
 	"\x16earlier_despite_freeze\x18\xdcV \x03(\x04R\x14earlierDespiteFreeze\x12+\n" +
 	"\x11freeze_ordered_ms\x18\xa9- \x01(\x03R\x0ffreezeOrderedMs\x12)\n" +
 	"\x10pause_ordered_ms\x18\xaa- \x01(\x03R\x0epauseOrderedMs\x12+\n" +
-	"\x11data_home_through\x18\xa4? \x01(\x04R\x0fdataHomeThrough\x125\n" +
+	"\x11data_home_through\x18\xa4? \x01(\x04R\x0fdataHomeThrough\x12/\n" +
+	"\x13former_home_through\x18\xbci \x01(\x04R\x11formerHomeThrough\x12)\n" +
+	"\x10former_home_user\x18\xbdi \x01(\tR\x0eformerHomeUser\x122\n" +
+	"\x15hosts_with_new_folder\x18\xbei \x01(\fR\x12hostsWithNewFolder\x125\n" +
 	"\fdata_folders\x18\xa5? \x01(\v2\x11.fleetwave.v1.RunR\vdataFolders\x12&\n" +
 	"\x04pins\x18\xc8L \x03(\v2\x11.fleetwave.v1.PinR\x04pins\x12$\n" +
 	"\rdrained_hosts\x18\x84R \x01(\fR\fdrainedHosts\x12&\n" +
@@ -7666,7 +7722,7 @@ const file_log_proto_rawDesc = "" +
 	"\badmitted\x18\x02 \x01(\fR\badmitted\x12\x18\n" +
 	"\aleaving\x18\x03 \x03(\tR\aleaving\x12$\n" +
 	"\x0ebegan_fleet_ms\x18\x04 \x01(\x03R\fbeganFleetMs\x12\"\n" +
-	"\rends_fleet_ms\x18\x05 \x01(\x03R\vendsFleetMs\"\xc1\x01\n" +
+	"\rends_fleet_ms\x18\x05 \x01(\x03R\vendsFleetMs\"\xec\x01\n" +
 	"\x06Recall\x12\x18\n" +
 	"\arollout\x18\x01 \x01(\tR\arollout\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\tR\arelease\x12\x14\n" +
@@ -7676,7 +7732,8 @@ const file_log_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x18\x05 \x01(\bR\n" +
 	"superseded\x12+\n" +
-	"\x12last_call_fleet_ms\x18\x06 \x01(\x03R\x0flastCallFleetMs\"\xce\x03\n" +
+	"\x12last_call_fleet_ms\x18\x06 \x01(\x03R\x0flastCallFleetMs\x12)\n" +
+	"\x10stop_first_hosts\x18\xbci \x01(\fR\x0estopFirstHosts\"\xce\x03\n" +
 	"\x06Notice\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +
@@ -8015,124 +8072,125 @@ var file_log_proto_depIdxs = []int32{
 	81,  // 80: fleetwave.v1.Command.branch_read:type_name -> fleetwave.v1.Done
 	45,  // 81: fleetwave.v1.Command.note_bad_findings:type_name -> fleetwave.v1.BadFindings
 	13,  // 82: fleetwave.v1.Command.name_old_release:type_name -> fleetwave.v1.NameOldRelease
-	61,  // 83: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
-	63,  // 84: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
-	4,   // 85: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
-	61,  // 86: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
-	104, // 87: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
-	59,  // 88: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
-	105, // 89: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
-	51,  // 90: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
-	59,  // 91: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
-	46,  // 92: fleetwave.v1.OpenWave.baseline:type_name -> fleetwave.v1.Baseline
-	52,  // 93: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
-	106, // 94: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
-	53,  // 95: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
-	54,  // 96: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
-	18,  // 97: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
-	55,  // 98: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
-	59,  // 99: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
-	59,  // 100: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
-	107, // 101: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
-	108, // 102: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
-	0,   // 103: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
-	50,  // 104: fleetwave.v1.SettingsChange.edits:type_name -> fleetwave.v1.VariableEdit
-	59,  // 105: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
-	61,  // 106: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
-	5,   // 107: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
-	63,  // 108: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
-	24,  // 109: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
-	40,  // 110: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
-	109, // 111: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
-	109, // 112: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
-	73,  // 113: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
-	110, // 114: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
-	7,   // 115: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
-	41,  // 116: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
-	111, // 117: fleetwave.v1.Snapshot.fleet_freezes:type_name -> fleetwave.v1.FleetFreeze
-	112, // 118: fleetwave.v1.ServiceRecord.due_rollback:type_name -> fleetwave.v1.DueRollback
-	113, // 119: fleetwave.v1.ServiceRecord.lingering:type_name -> fleetwave.v1.Lingering
-	82,  // 120: fleetwave.v1.ServiceRecord.single_run:type_name -> fleetwave.v1.SingleRun
-	114, // 121: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
-	70,  // 122: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
-	62,  // 123: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
-	45,  // 124: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
-	46,  // 125: fleetwave.v1.ServiceRecord.baselines:type_name -> fleetwave.v1.Baseline
-	48,  // 126: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
-	115, // 127: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
-	116, // 128: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
-	117, // 129: fleetwave.v1.ServiceRecord.restart:type_name -> fleetwave.v1.Restart
-	117, // 130: fleetwave.v1.ServiceRecord.missed_restart:type_name -> fleetwave.v1.Restart
-	76,  // 131: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
-	39,  // 132: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
-	118, // 133: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
-	9,   // 134: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
-	44,  // 135: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
-	26,  // 136: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
-	27,  // 137: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
-	56,  // 138: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
-	37,  // 139: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
-	37,  // 140: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
-	22,  // 141: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
-	36,  // 142: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
-	21,  // 143: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
-	119, // 144: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
-	20,  // 145: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
-	120, // 146: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
-	35,  // 147: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
-	30,  // 148: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
-	28,  // 149: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
-	28,  // 150: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
-	42,  // 151: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
-	107, // 152: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
-	38,  // 153: fleetwave.v1.ServiceRecord.pins:type_name -> fleetwave.v1.Pin
-	114, // 154: fleetwave.v1.ServiceRecord.deferred_releases:type_name -> fleetwave.v1.Release
-	121, // 155: fleetwave.v1.ServiceRecord.moved_hosts:type_name -> fleetwave.v1.MovedHosts
-	122, // 156: fleetwave.v1.ServiceRecord.hotfixes:type_name -> fleetwave.v1.Hotfix
-	123, // 157: fleetwave.v1.ServiceRecord.delivery:type_name -> fleetwave.v1.DeliverySums
-	25,  // 158: fleetwave.v1.ServiceRecord.tryouts:type_name -> fleetwave.v1.TryoutRecord
-	124, // 159: fleetwave.v1.TryoutRecord.tryout:type_name -> fleetwave.v1.Tryout
-	86,  // 160: fleetwave.v1.TryoutRecord.order:type_name -> fleetwave.v1.TryRequest
-	24,  // 161: fleetwave.v1.TryoutRecord.track:type_name -> fleetwave.v1.ServiceRecord
-	70,  // 162: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
-	114, // 163: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
-	125, // 164: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
-	73,  // 165: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
-	126, // 166: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
-	57,  // 167: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
-	125, // 168: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
-	114, // 169: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
-	32,  // 170: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
-	114, // 171: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
-	31,  // 172: fleetwave.v1.StageRecord.host_loss:type_name -> fleetwave.v1.HostLoss
-	114, // 173: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
-	59,  // 174: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
-	119, // 175: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
-	120, // 176: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
-	118, // 177: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
-	118, // 178: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
-	127, // 179: fleetwave.v1.Notice.pin:type_name -> fleetwave.v1.PinStatus
-	124, // 180: fleetwave.v1.Notice.tryout:type_name -> fleetwave.v1.Tryout
-	114, // 181: fleetwave.v1.Pin.release:type_name -> fleetwave.v1.Release
-	59,  // 182: fleetwave.v1.Pin.since:type_name -> fleetwave.v1.Stamp
-	49,  // 183: fleetwave.v1.Pin.claims:type_name -> fleetwave.v1.PinClaim
-	106, // 184: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
-	59,  // 185: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
-	128, // 186: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
-	61,  // 187: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
-	129, // 188: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
-	118, // 189: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
-	59,  // 190: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
-	47,  // 191: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
-	58,  // 192: fleetwave.v1.VariableEdit.set:type_name -> fleetwave.v1.VariableEdit.SetEntry
-	130, // 193: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	119, // 194: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
-	114, // 195: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
-	196, // [196:196] is the sub-list for method output_type
-	196, // [196:196] is the sub-list for method input_type
-	196, // [196:196] is the sub-list for extension type_name
-	196, // [196:196] is the sub-list for extension extendee
-	0,   // [0:196] is the sub-list for field type_name
+	36,  // 83: fleetwave.v1.Command.stop_first_on:type_name -> fleetwave.v1.Recall
+	61,  // 84: fleetwave.v1.BeginTerm.founders:type_name -> fleetwave.v1.Node
+	63,  // 85: fleetwave.v1.BeginTerm.member_list:type_name -> fleetwave.v1.MemberList
+	4,   // 86: fleetwave.v1.Enrolments.enrolments:type_name -> fleetwave.v1.Enrolment
+	61,  // 87: fleetwave.v1.Enrolment.node:type_name -> fleetwave.v1.Node
+	104, // 88: fleetwave.v1.Token.role:type_name -> fleetwave.v1.Role
+	59,  // 89: fleetwave.v1.Token.created:type_name -> fleetwave.v1.Stamp
+	105, // 90: fleetwave.v1.Token.labels:type_name -> fleetwave.v1.Selector
+	51,  // 91: fleetwave.v1.StoresAway.since_ms:type_name -> fleetwave.v1.StoresAway.SinceMsEntry
+	59,  // 92: fleetwave.v1.Pick.at:type_name -> fleetwave.v1.Stamp
+	46,  // 93: fleetwave.v1.OpenWave.baseline:type_name -> fleetwave.v1.Baseline
+	52,  // 94: fleetwave.v1.Succeed.reasons:type_name -> fleetwave.v1.Succeed.ReasonsEntry
+	106, // 95: fleetwave.v1.Fail.cause:type_name -> fleetwave.v1.Cause
+	53,  // 96: fleetwave.v1.StartCanaryRound.sides:type_name -> fleetwave.v1.StartCanaryRound.Side
+	54,  // 97: fleetwave.v1.EndCanaryRound.sides:type_name -> fleetwave.v1.EndCanaryRound.Side
+	18,  // 98: fleetwave.v1.EndCanaryRound.next:type_name -> fleetwave.v1.StartCanaryRound
+	55,  // 99: fleetwave.v1.CanaryRound.sides:type_name -> fleetwave.v1.CanaryRound.Side
+	59,  // 100: fleetwave.v1.CanaryGroup.freed:type_name -> fleetwave.v1.Stamp
+	59,  // 101: fleetwave.v1.SettingsChange.made:type_name -> fleetwave.v1.Stamp
+	107, // 102: fleetwave.v1.SettingsChange.run:type_name -> fleetwave.v1.Run
+	108, // 103: fleetwave.v1.SettingsChange.secret:type_name -> fleetwave.v1.SecretRef
+	0,   // 104: fleetwave.v1.SettingsChange.state:type_name -> fleetwave.v1.SettingsChange.State
+	50,  // 105: fleetwave.v1.SettingsChange.edits:type_name -> fleetwave.v1.VariableEdit
+	59,  // 106: fleetwave.v1.Snapshot.now:type_name -> fleetwave.v1.Stamp
+	61,  // 107: fleetwave.v1.Snapshot.nodes:type_name -> fleetwave.v1.Node
+	5,   // 108: fleetwave.v1.Snapshot.tokens:type_name -> fleetwave.v1.Token
+	63,  // 109: fleetwave.v1.Snapshot.member_list:type_name -> fleetwave.v1.MemberList
+	24,  // 110: fleetwave.v1.Snapshot.services:type_name -> fleetwave.v1.ServiceRecord
+	40,  // 111: fleetwave.v1.Snapshot.receipts:type_name -> fleetwave.v1.OrderReceipt
+	109, // 112: fleetwave.v1.Snapshot.audit:type_name -> fleetwave.v1.AuditRecord
+	109, // 113: fleetwave.v1.Snapshot.routine_audit:type_name -> fleetwave.v1.AuditRecord
+	73,  // 114: fleetwave.v1.Snapshot.secrets:type_name -> fleetwave.v1.Secret
+	110, // 115: fleetwave.v1.Snapshot.access:type_name -> fleetwave.v1.Access
+	7,   // 116: fleetwave.v1.Snapshot.stores_away:type_name -> fleetwave.v1.StoresAway
+	41,  // 117: fleetwave.v1.Snapshot.key_records:type_name -> fleetwave.v1.KeyRecords
+	111, // 118: fleetwave.v1.Snapshot.fleet_freezes:type_name -> fleetwave.v1.FleetFreeze
+	112, // 119: fleetwave.v1.ServiceRecord.due_rollback:type_name -> fleetwave.v1.DueRollback
+	113, // 120: fleetwave.v1.ServiceRecord.lingering:type_name -> fleetwave.v1.Lingering
+	82,  // 121: fleetwave.v1.ServiceRecord.single_run:type_name -> fleetwave.v1.SingleRun
+	114, // 122: fleetwave.v1.ServiceRecord.unshared:type_name -> fleetwave.v1.Release
+	70,  // 123: fleetwave.v1.ServiceRecord.spec:type_name -> fleetwave.v1.Service
+	62,  // 124: fleetwave.v1.ServiceRecord.goal:type_name -> fleetwave.v1.Goal
+	45,  // 125: fleetwave.v1.ServiceRecord.bad_findings:type_name -> fleetwave.v1.BadFindings
+	46,  // 126: fleetwave.v1.ServiceRecord.baselines:type_name -> fleetwave.v1.Baseline
+	48,  // 127: fleetwave.v1.ServiceRecord.early_waves:type_name -> fleetwave.v1.EarlyWaves
+	115, // 128: fleetwave.v1.ServiceRecord.rollouts:type_name -> fleetwave.v1.Rollout
+	116, // 129: fleetwave.v1.ServiceRecord.policy_with_logins:type_name -> fleetwave.v1.Policy
+	117, // 130: fleetwave.v1.ServiceRecord.restart:type_name -> fleetwave.v1.Restart
+	117, // 131: fleetwave.v1.ServiceRecord.missed_restart:type_name -> fleetwave.v1.Restart
+	76,  // 132: fleetwave.v1.ServiceRecord.builds:type_name -> fleetwave.v1.Build
+	39,  // 133: fleetwave.v1.ServiceRecord.bars:type_name -> fleetwave.v1.Bar
+	118, // 134: fleetwave.v1.ServiceRecord.commits:type_name -> fleetwave.v1.Commit
+	9,   // 135: fleetwave.v1.ServiceRecord.next:type_name -> fleetwave.v1.Pick
+	44,  // 136: fleetwave.v1.ServiceRecord.dropped_holds:type_name -> fleetwave.v1.DroppedHold
+	26,  // 137: fleetwave.v1.ServiceRecord.loss:type_name -> fleetwave.v1.Loss
+	27,  // 138: fleetwave.v1.ServiceRecord.aged:type_name -> fleetwave.v1.AgedRelease
+	56,  // 139: fleetwave.v1.ServiceRecord.gave_way_ms:type_name -> fleetwave.v1.ServiceRecord.GaveWayMsEntry
+	37,  // 140: fleetwave.v1.ServiceRecord.outbox:type_name -> fleetwave.v1.Notice
+	37,  // 141: fleetwave.v1.ServiceRecord.outbox_left:type_name -> fleetwave.v1.Notice
+	22,  // 142: fleetwave.v1.ServiceRecord.changes:type_name -> fleetwave.v1.SettingsChange
+	36,  // 143: fleetwave.v1.ServiceRecord.recalls:type_name -> fleetwave.v1.Recall
+	21,  // 144: fleetwave.v1.ServiceRecord.canary_groups:type_name -> fleetwave.v1.CanaryGroup
+	119, // 145: fleetwave.v1.ServiceRecord.canary_runs:type_name -> fleetwave.v1.CanaryRun
+	20,  // 146: fleetwave.v1.ServiceRecord.canary_rounds:type_name -> fleetwave.v1.CanaryRound
+	120, // 147: fleetwave.v1.ServiceRecord.incidents:type_name -> fleetwave.v1.Incident
+	35,  // 148: fleetwave.v1.ServiceRecord.turns:type_name -> fleetwave.v1.Turns
+	30,  // 149: fleetwave.v1.ServiceRecord.stages:type_name -> fleetwave.v1.StageRecord
+	28,  // 150: fleetwave.v1.ServiceRecord.forge:type_name -> fleetwave.v1.ForgeRecord
+	28,  // 151: fleetwave.v1.ServiceRecord.forge_left:type_name -> fleetwave.v1.ForgeRecord
+	42,  // 152: fleetwave.v1.ServiceRecord.file_changes:type_name -> fleetwave.v1.FileChange
+	107, // 153: fleetwave.v1.ServiceRecord.data_folders:type_name -> fleetwave.v1.Run
+	38,  // 154: fleetwave.v1.ServiceRecord.pins:type_name -> fleetwave.v1.Pin
+	114, // 155: fleetwave.v1.ServiceRecord.deferred_releases:type_name -> fleetwave.v1.Release
+	121, // 156: fleetwave.v1.ServiceRecord.moved_hosts:type_name -> fleetwave.v1.MovedHosts
+	122, // 157: fleetwave.v1.ServiceRecord.hotfixes:type_name -> fleetwave.v1.Hotfix
+	123, // 158: fleetwave.v1.ServiceRecord.delivery:type_name -> fleetwave.v1.DeliverySums
+	25,  // 159: fleetwave.v1.ServiceRecord.tryouts:type_name -> fleetwave.v1.TryoutRecord
+	124, // 160: fleetwave.v1.TryoutRecord.tryout:type_name -> fleetwave.v1.Tryout
+	86,  // 161: fleetwave.v1.TryoutRecord.order:type_name -> fleetwave.v1.TryRequest
+	24,  // 162: fleetwave.v1.TryoutRecord.track:type_name -> fleetwave.v1.ServiceRecord
+	70,  // 163: fleetwave.v1.Loss.placement:type_name -> fleetwave.v1.Service
+	114, // 164: fleetwave.v1.AgedRelease.release:type_name -> fleetwave.v1.Release
+	125, // 165: fleetwave.v1.ForgeRecord.proposals:type_name -> fleetwave.v1.Proposal
+	73,  // 166: fleetwave.v1.ForgeRecord.token:type_name -> fleetwave.v1.Secret
+	126, // 167: fleetwave.v1.ForgeRecord.former_source:type_name -> fleetwave.v1.Source
+	57,  // 168: fleetwave.v1.ForgeReport.checksums:type_name -> fleetwave.v1.ForgeReport.ChecksumsEntry
+	125, // 169: fleetwave.v1.ForgeReport.proposal:type_name -> fleetwave.v1.Proposal
+	114, // 170: fleetwave.v1.StageRecord.good:type_name -> fleetwave.v1.Release
+	32,  // 171: fleetwave.v1.StageRecord.waiting:type_name -> fleetwave.v1.WaitingRelease
+	114, // 172: fleetwave.v1.StageRecord.named:type_name -> fleetwave.v1.Release
+	31,  // 173: fleetwave.v1.StageRecord.host_loss:type_name -> fleetwave.v1.HostLoss
+	114, // 174: fleetwave.v1.WaitingRelease.release:type_name -> fleetwave.v1.Release
+	59,  // 175: fleetwave.v1.WaitingRelease.since:type_name -> fleetwave.v1.Stamp
+	119, // 176: fleetwave.v1.Notice.canary:type_name -> fleetwave.v1.CanaryRun
+	120, // 177: fleetwave.v1.Notice.incident:type_name -> fleetwave.v1.Incident
+	118, // 178: fleetwave.v1.Notice.culprit:type_name -> fleetwave.v1.Commit
+	118, // 179: fleetwave.v1.Notice.land_again:type_name -> fleetwave.v1.Commit
+	127, // 180: fleetwave.v1.Notice.pin:type_name -> fleetwave.v1.PinStatus
+	124, // 181: fleetwave.v1.Notice.tryout:type_name -> fleetwave.v1.Tryout
+	114, // 182: fleetwave.v1.Pin.release:type_name -> fleetwave.v1.Release
+	59,  // 183: fleetwave.v1.Pin.since:type_name -> fleetwave.v1.Stamp
+	49,  // 184: fleetwave.v1.Pin.claims:type_name -> fleetwave.v1.PinClaim
+	106, // 185: fleetwave.v1.Bar.cause:type_name -> fleetwave.v1.Cause
+	59,  // 186: fleetwave.v1.Bar.made:type_name -> fleetwave.v1.Stamp
+	128, // 187: fleetwave.v1.OrderReceipt.applied:type_name -> fleetwave.v1.ApplyServiceResponse
+	61,  // 188: fleetwave.v1.OrderReceipt.node:type_name -> fleetwave.v1.Node
+	129, // 189: fleetwave.v1.OrderReceipt.target:type_name -> fleetwave.v1.OrderTarget
+	118, // 190: fleetwave.v1.DroppedHold.commit:type_name -> fleetwave.v1.Commit
+	59,  // 191: fleetwave.v1.Baseline.taken:type_name -> fleetwave.v1.Stamp
+	47,  // 192: fleetwave.v1.Baseline.figures:type_name -> fleetwave.v1.Figure
+	58,  // 193: fleetwave.v1.VariableEdit.set:type_name -> fleetwave.v1.VariableEdit.SetEntry
+	130, // 194: fleetwave.v1.EndCanaryRound.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	119, // 195: fleetwave.v1.CanaryRound.Side.run:type_name -> fleetwave.v1.CanaryRun
+	114, // 196: fleetwave.v1.CanaryRound.Side.release:type_name -> fleetwave.v1.Release
+	197, // [197:197] is the sub-list for method output_type
+	197, // [197:197] is the sub-list for method input_type
+	197, // [197:197] is the sub-list for extension type_name
+	197, // [197:197] is the sub-list for extension extendee
+	0,   // [0:197] is the sub-list for field type_name
 }
 
 func init() { file_log_proto_init() }
@@ -8246,6 +8304,7 @@ func file_log_proto_init() {
 		(*Command_NoteBadFindings)(nil),
 		(*Command_NameOldRelease)(nil),
 		(*Command_KeepHome)(nil),
+		(*Command_StopFirstOn)(nil),
 	}
 	file_log_proto_msgTypes[1].OneofWrappers = []any{}
 	file_log_proto_msgTypes[46].OneofWrappers = []any{}

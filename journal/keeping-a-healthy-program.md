@@ -52,3 +52,17 @@ leader's turns or its incident to hold them back, so they should be upgraded soo
 ## Review
 
 The rule was read, and not played again, for these: evidence from before the keeper's failure, from another stage or from an unsigned message; a keeper or a witness with data; and an order that outlasts its rollback. None leads to a stop.
+
+## One host finds out
+
+The witnesses were later removed, and a lock then always needed a person (K24). That broke the ten minutes of a rollback in plain use. Since only a stop tells the two histories apart, the leader now pays for one.
+
+At half of the deadline it tells one keeper to stop first. Once every host that it has told is healthy on the stable release, it tells more: one in each region, and three for each there that has come back.
+A region of 13,000 hosts so takes eight steps. The hosts are stored with the recall, so a new leader tells no further one, which the permits of the earlier rule could not ensure.
+
+| Choice | Why |
+|---|---|
+| The steps grow by region. | Each may have its own database (K25). Wrong evidence then costs a host in each. |
+| The only serving host is never the first. | Its stop could end the service, and a withdrawn build is never started again. Such a service still needs a person, or `stop_first_on_rollback: true`. |
+| A told host that dies ends the steps. | It may be the earlier build's victim. The alert then stands. |
+| Shards keep `min_healthy` until the last call. | After that the deadline comes first, as in any rollback. `max_unavailable` does not bound the steps. |

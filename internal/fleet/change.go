@@ -166,7 +166,7 @@ func SameButForAssignments(a, b *api.Goal) bool {
 	a, b = ShallowCopy(a), ShallowCopy(b)
 	a.Epoch, a.UnchangedSince, a.Assignments = 0, nil, nil
 	b.Epoch, b.UnchangedSince, b.Assignments = 0, nil, nil
-	b.RecentBars, b.RecentSuccesses = a.RecentBars, a.RecentSuccesses // These concern no host.
+	b.RecentBars, b.RecentSuccesses, b.RecentRollbacks = a.RecentBars, a.RecentSuccesses, a.RecentRollbacks // These change what no host runs.
 	b.RunningPolicy, b.RunningComparisons = a.RunningPolicy, a.RunningComparisons
 	return proto.Equal(a, b)
 }

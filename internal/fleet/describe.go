@@ -59,6 +59,10 @@ func (w wording) describeService(s *api.Service) map[string]string {
 		delete(sections["source."], "without_tags")
 		sections["source."]["tags"] = "false"
 	}
+	if s.Policy.GetNeverStopFirst() {
+		delete(sections["rollout."], "never_stop_first")
+		sections["rollout."]["stop_first_on_rollback"] = strconv.FormatBool(s.Policy.StopFirstOnRollback)
+	}
 	sections["try."], s.Try = w.describeFields(s.Try), nil
 	hosts := DescribeSelector(s.Hosts)
 	s.Source, s.Run, s.Policy, s.Hosts = nil, nil, nil, nil

@@ -18,6 +18,7 @@ type Feature struct {
 // These features come with an order or with the agent, and not with a file.
 var (
 	OwnTemporaryFolders = Feature{Name: "a service's own /tmp", Series: "0.5"}
+	StatedHomes         = Feature{Name: "run.home", Series: "0.5"}
 	Drains              = Feature{Name: "a drain", Series: "0.5"}
 	Restarts            = Feature{Name: "a restart", Series: "0.5"}
 )

@@ -11,3 +11,7 @@
 **Cost.** Up to 1,000 files are opened in each start. A restore of only later files of a larger folder is not noticed.
 
 **Test.** `TestFilesThatRootHasRestoredAreHandedOver` in internal/host/supervisor.
+
+**The rest.** A supervisor's first start, which follows every drain, now looks at all files. It waits for 5 s at most for a search that finds nothing, which then goes on beside the program.
+An absolute folder of a `run.user` is handed over too, unless it had files before Fleetwave recorded it. So a start after a reboot can take 5 s longer with millions of files.
+The test is `TestAFirstStartHandsOverWhatRootHasRestoredUnlessTheFolderWasTheMachines`.

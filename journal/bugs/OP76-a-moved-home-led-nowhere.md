@@ -11,3 +11,8 @@
 **Cost.** None.
 
 **Test.** `TestAProgramWhoseHomeWasMovedReachesItAfterTheDataFolderWasEmptied` in internal/host/volume. The supervisor's side has none.
+
+**The second case.** The host now restarts such a program once, in its turn, and moves the home while it is stopped. That costs a pause which an upgrade otherwise never causes, in place of the drain that the upgrade step asked for.
+A mark keeps a move that fails from causing another. The tests are `TestAProgramIsRestartedOnceSoThatItsHomeCanMove` and `TestAHomeOnTheDataFoldersOwnDiskAwaitsARestartUntilItHasMoved`. It has not been played with a binary of 0.3.0.
+
+**Still open** for a home of over 256 MiB, which would take minutes and room on the system's disk unasked, for one whose file states `start-first`, and for a named folder of 0.2.0.

@@ -12,4 +12,5 @@
 
 **Test.** `TestTheHomeOfAMachinesUserOutlivesANewIdentityFolder`, and the script.
 
-**Still open.** If a host of 0.4.0 gets the new package and an empty `--data` together, nobody looks into the user's home (`CASE=emptied`).
+**A second cause.** If a host of 0.4.0 got the new package and an empty `--data` together, nobody looked into the user's home (`CASE=emptied`). Only the agent's memory had said that there was one.
+The goal now says so too ([homes-from-0.4.0](../homes-from-0.4.0.md)), and `TestAHostWithoutAMemoryLearnsOfAFormerHomeFromTheGoal` shows that.

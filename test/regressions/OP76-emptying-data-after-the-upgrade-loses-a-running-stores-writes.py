@@ -1,7 +1,7 @@
 """A store that saves to its home as it stops has run since 0.3.0. The package is upgraded, as the changelog asks, and later --data is emptied. The agent stops the program
 while its $HOME leads nowhere, and all its writes are lost. With CASE=disk, --data has a disk of its own, and a small home with synced files is deleted with it.
 Right: homes outlive --data. The control reboots the host after the upgrade.
-What is still open needs CASE=disk, and the binary of 0.3.0 as RELEASED."""
+CASE=disk needs the binary of 0.3.0 as RELEASED."""
 import time
 
 from harness.operations import AGENTS, flag, ledger, patient, put, reboot, released_fleet, ship, shut_down, start, stop, store, upgrade_in_turn, words

@@ -45,6 +45,12 @@ func (t *term) leftToUpgrade(olderServers []string) (lines []string) {
 	if agents, err := t.state.Service(fleet.AgentService); err == nil && agents.Running() != nil {
 		lines = append(lines, "a rollout of "+fleet.AgentService+" is running")
 	}
+	for _, svc := range t.state.Services() {
+		if svc.LacksDrain() {
+			lines = append(lines, "the service "+svc.Name()+" has data, and a program of it that hangs would keep its host from a rollback: "+
+				"apply its file with a run.drain, and with `home: data` if it keeps files there")
+		}
+	}
 	nodes := map[string][]string{}
 	if len(olderServers) > 0 {
 		nodes["install the new package"] = olderServers

@@ -292,6 +292,9 @@ func (s *service) decide(svc *state.Service) (d rollout.Decision) {
 		d.Command, d.AgainWithin = s.train.NoteBranchRead(svc), rollout.Sooner(d.AgainWithin, rollout.Leisurely)
 	}
 	if d.Command == nil {
+		d.Command = s.rollouts.StopFirstOn(svc)
+	}
+	if d.Command == nil {
 		d.Command = s.rollouts.KeepHome(svc)
 	}
 	if d.Command == nil {

@@ -9,7 +9,7 @@ import (
 )
 
 // A host keeps a healthy program that was rolled back if the stable release fails to start beside it. The program may be in the way, or
-// the release may no longer start there at all. Only a person knows which, so the status names those hosts.
+// the release may no longer start there at all. The leader finds out on one host, and the status names the hosts meanwhile.
 
 // keptPrograms names the keepers of releases that a rollback has recalled, or returns nil if there are none.
 func (s statusReader) keptPrograms(svc *state.Service) *api.KeptPrograms {

@@ -89,6 +89,9 @@ func (tr Editor) Apply(cmd *api.Command) (*api.Rollout, error) {
 	case *api.Command_KeepHome:
 		tr.keepHome(kind.KeepHome)
 		return nil, nil
+	case *api.Command_StopFirstOn:
+		tr.stopFirstOn(kind.StopFirstOn)
+		return nil, nil
 	case *api.Command_NarrowRecall:
 		tr.narrowRecall(kind.NarrowRecall)
 		return nil, nil
@@ -112,6 +115,7 @@ func (tr Editor) Tidy() {
 	tr.keepAgedReleases()
 	tr.trimGoodReleases()
 	tr.noteDataFolders()
+	tr.noteHostsWithNewFolder()
 	tr.ForgetOldRollouts(keptRollouts)
 	tr.forgetEndedFreezes()
 	tr.forgetMissedRestart()

@@ -19,6 +19,12 @@ import (
 // HomeIsData reports whether every new release gets a home that is data, whatever it states.
 func (tr *Track) HomeIsData() bool { return tr.DataHomeThrough == fleet.EveryRelease }
 
+// LacksDrain reports whether hosts would wait without limit for the service's programs to save, although its file has not chosen that.
+func (tr *Track) LacksDrain() bool {
+	hasData := fleet.KeepsData(tr.Spec.Run) || tr.HomeIsData()
+	return hasData && !tr.Deleted && !tr.Spec.DrainsForever && fleet.StatedDrainMs(tr.Spec.Run) == 0
+}
+
 // releasesInUse returns the stable release, and the newer ones that hosts run or are about to.
 func (tr *Track) releasesInUse() []*api.Release {
 	return slices.DeleteFunc(append(fleet.Releases(tr.Goal), tr.Running().GetRelease(), tr.Stable()), func(r *api.Release) bool {
@@ -113,7 +119,11 @@ func (tr *Track) checkStagesKeepFiles(spec *api.Service, hosts *roaring.Bitmap, 
 		if left == nil {
 			continue
 		}
-		for number := range roaring.Values(roaring.And(tr.HostsPlacedIn(from), hosts)) {
+		haveIt := tr.HostsPlacedIn(from)
+		if from == 0 {
+			haveIt = roaring.Or(haveIt, roaring.AndNot(fleet.Hosts(tr.HostsWithNewFolder), tr.Members()))
+		}
+		for number := range roaring.Values(roaring.And(haveIt, hosts)) {
 			host := node(number)
 			to := fleet.StageOf(spec.Stages, host)
 			if next := tr.StableIn(to); to > from && next != nil && fleet.DroppedFolder(left, next.Run) != "" && fleet.Selects(spec.Hosts, host) {
@@ -150,6 +160,22 @@ func (tr Editor) noteDataFolders() {
 	} else if len(r.GetWaves()) > 0 && r.Waves[0].Reached != nil && fleet.DroppedFolder(tr.DataFolders, r.Release.Run) == "" {
 		tr.DataFolders = fleet.Folders(r.Release.Run)
 	}
+}
+
+// noteHostsWithNewFolder remembers a host that leaves the service, so that it does not return to a stage which lacks its folder.
+func (tr Editor) noteHostsWithNewFolder() {
+	last := tr.StableIn(tr.LastStage())
+	if tr.Deleted || last == nil || fleet.DroppedFolder(tr.Stable().GetRun(), last.Run) == "" {
+		tr.HostsWithNewFolder = nil
+		return
+	}
+	hosts := fleet.Hosts(tr.HostsWithNewFolder)
+	for stage := range tr.LastStage() {
+		if fleet.DroppedFolder(tr.StableIn(stage).GetRun(), last.Run) != "" {
+			hosts = roaring.Or(hosts, tr.HostsPlacedIn(stage))
+		}
+	}
+	tr.HostsWithNewFolder = fleet.EncodeHosts(hosts)
 }
 
 // keepHome makes a service's home data on every host, because one has it so. An operator's order to abandon it stands.

@@ -11,11 +11,13 @@ import (
 // DeriveGoal returns the goal that follows from the service's record, without an epoch.
 func (tr *Track) DeriveGoal() *api.Goal {
 	last := tr.stageAssignment(tr.LastStage(), nil)
+	formerHomeThrough, formerHomeUser := tr.FormerHome()
 	return &api.Goal{
-		Service: tr.Name(), Hosts: tr.Spec.Hosts, Deleted: tr.Deleted,
+		Service: tr.Name(), Hosts: tr.Spec.Hosts, Deleted: tr.Deleted, FormerHomeThrough: formerHomeThrough, FormerHomeUser: formerHomeUser,
 		Assignments: tr.withLingering(tr.assignments()), Stable: last.Release, Fallback: last.Fallback, OlderGood: last.OlderGood,
 		Stage: tr.prefetches(), Withdrawn: slices.Clone(tr.Withdrawn), Traffic: tr.trafficPolicy(), UpcomingSecrets: tr.upcomingSecrets(),
 		StopFirstThrough: tr.stopFirstThrough(),
+		StopFirstHosts:   tr.stopFirstHosts(),
 		StatedDrainMs:    fleet.StatedDrainMs(tr.Spec.GetRun()),
 		Deferral:         tr.deferral(),
 		AskedTurns:       tr.askedTurns(),

@@ -15,3 +15,16 @@ func (tr *Track) narrowRecall(left *api.Recall) {
 		}
 	}
 }
+
+// listedRollbacks is how many a goal lists. A host that has missed more has missed these too.
+const listedRollbacks = 8
+
+// RecentRollbacks is the goal's field of that name.
+func (tr *Track) RecentRollbacks() (digests []byte) {
+	for _, recall := range tr.Recalls[max(0, len(tr.Recalls)-listedRollbacks):] {
+		if build := tr.Rollout(recall.Rollout).GetRelease().GetBuild(); tr.Barred(build) == nil {
+			digests = append(digests, fleet.RollbackDigest(build, recall.Rollout)...)
+		}
+	}
+	return digests
+}

@@ -32,7 +32,7 @@ func (tr Editor) PrepareForFile(cmd *api.Command, spec *api.Service) error {
 	if err := tr.checkMoveOfAddress(spec.Run); err != nil {
 		return err
 	}
-	if err := cmp.Or(tr.checkKeepsFiles(spec.Run, cmd.AbandonData), tr.checkStagesKeepFiles(spec, tr.Members(), tr.registry.Host)); err != nil {
+	if err := cmp.Or(tr.checkKeepsFiles(spec.Run, cmd.AbandonData), tr.checkStagesKeepFiles(spec, tr.registry.AllHosts(), tr.registry.Host)); err != nil {
 		return err
 	}
 	if !tr.removeEmptyStages(spec.Stages) {

@@ -274,6 +274,26 @@ func TestShortMemoryIsGivenBackAndEveryBuildStillRuns(t *testing.T) {
 	wantUnproven(t, next, 0)
 }
 
+func TestABuildForWhichTheDiskHasNoRoomStaysInShortMemory(t *testing.T) {
+	options, host := byDefault(t)
+	dir := t.TempDir()
+	var isFull atomic.Bool
+	options.BeforeStep = func(step Step, path string) error {
+		if isFull.Load() && step == StepSpace && path == dir {
+			return unix.ENOSPC
+		}
+		return nil
+	}
+	builds, d := relinks(t, 2, 8), open(t, dir, options)
+	mustFetch(t, d, builds[0])
+	_, err := fetchOn(d, builds[1], builds[0])
+	check(t, err)
+	isFull.Store(true)
+	host.available.Store(10 << 30)
+	d.giveMemoryBack()
+	wantRunnable(t, get(t, d, builds[1]), d.memoryDir())
+}
+
 func TestByDefaultABuildTakesMemoryOnlyWhereThereIsClearlyRoom(t *testing.T) {
 	builds := relinks(t, 2, 8)
 	for name, change := range map[string]func(*Options, *machine){

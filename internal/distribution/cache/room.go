@@ -135,7 +135,8 @@ func (d *Cache) watchMemory() {
 }
 
 // giveMemoryBack keeps builds within their budget: spares go first, and then the pins that were needed longest ago. If memory is
-// short, it frees all but the files in memory that a program may be running from. Every build remains whole on the disk.
+// short, it frees all but the files in memory that a program may be running from, or that the disk has no room for. Every build remains
+// whole on the disk.
 func (d *Cache) giveMemoryBack() room {
 	d.lending.Lock()
 	defer d.lending.Unlock()
@@ -144,6 +145,7 @@ func (d *Cache) giveMemoryBack() room {
 		d.discardSpares(everyService)
 	}
 	excess, copies := u.files+u.pinned-r.budget, d.all()
+	var toWrite int64 // what the evicted builds will take of the disk
 	slices.SortFunc(copies, func(a, b *Copy) int { return a.use.needed.Compare(b.use.needed) })
 	for _, c := range copies {
 		if c.files.tree.isPinned() && (excess > 0 || r.isShort()) {
@@ -151,6 +153,12 @@ func (d *Cache) giveMemoryBack() room {
 			excess -= c.largeBytes
 		}
 		if r.isShort() && c.memory.Load() != nil && !c.mayRun() {
+			if c.isWholeInMemory() && c.link.Load() != nil {
+				if d.checkSpace(toWrite+c.manifest.Size(), c) != nil {
+					continue // It may be the host's way back from the build that has used up both.
+				}
+				toWrite += c.manifest.Size()
+			}
 			c.evict()
 		}
 	}

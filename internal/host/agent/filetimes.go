@@ -14,12 +14,12 @@ import (
 	"github.com/fleetwave/fleetwave/internal/host/supervisor"
 )
 
-// A client may have a page of a build that has since been barred, from another host. A file server here answers "not modified" unless its
-// own file is newer. A host that has had the barred build's files renews the times of those that differ. Any other must renew them all.
+// A client may have a page of a build that has since been rolled back, from another host. A file server here answers "not modified" unless its
+// own file is newer. A host that has had that build's files renews the times of those that differ. Any other must renew them all.
 
 const (
-	// seenBarsName is the file in a service's folder that has the goal's recent bars, as of when file times were last renewed for them.
-	seenBarsName = "seen-bars"
+	// These files in a service's folder have the goal's recent bars and rollbacks, as of when file times were last renewed for them.
+	seenBarsName, seenRollbacksName = "seen-bars", "seen-rollbacks"
 	// maxCompared is how many removed builds are remembered. A bar of an older one renews every file.
 	maxCompared = 256
 )
@@ -61,16 +61,17 @@ func (p *swarmPayload) hasFiles(build string) bool {
 	return len(files) > 0
 }
 
-// retimeAfterBars renews the times of all of a service's files, if a build has been barred whose files this host has not had.
-func (p *swarmPayload) retimeAfterBars(service string, bars []byte) {
+// retimeAfter renews the times of all of a service's files, if a list in its goal has a new entry for a build whose files this host has not
+// had. Each entry begins with the build's digest.
+func (p *swarmPayload) retimeAfter(service, seenName string, list []byte, entryBytes int) {
 	p.bars.handling.Lock()
 	defer p.bars.handling.Unlock()
 	dir := filepath.Join(p.servicesDir, service)
-	seen, _ := os.ReadFile(filepath.Join(dir, seenBarsName))
-	if bytes.Equal(seen, bars) {
+	seen, _ := os.ReadFile(filepath.Join(dir, seenName))
+	if len(list) == 0 || bytes.Equal(seen, list) {
 		return
 	}
-	known := slices.Collect(slices.Chunk(seen, fleet.BarDigestBytes))
+	known := slices.Collect(slices.Chunk(seen, entryBytes))
 	for key := range p.wanted.Range {
 		if w := key.(wantedBuild); w.service == service && p.hasFiles(w.build) {
 			known = append(known, fleet.BarDigest(w.build))
@@ -79,16 +80,16 @@ func (p *swarmPayload) retimeAfterBars(service string, bars []byte) {
 	p.bars.mu.Lock()
 	known = append(known, p.bars.compared...)
 	p.bars.mu.Unlock()
-	for bar := range slices.Chunk(bars, fleet.BarDigestBytes) {
-		if !slices.ContainsFunc(known, func(digest []byte) bool { return bytes.Equal(digest, bar) }) {
+	for entry := range slices.Chunk(list, entryBytes) {
+		if !slices.ContainsFunc(known, func(digest []byte) bool { return bytes.HasPrefix(entry, digest) }) {
 			supervisor.RetimeAll(dir)
 			break
 		}
 	}
-	_ = os.WriteFile(filepath.Join(dir, seenBarsName), bars, 0o600) // Without it the times are renewed once more.
+	_ = os.WriteFile(filepath.Join(dir, seenName), list, 0o600) // Without it the times are renewed once more.
 }
 
-// retimingMemory is a Memory that has the payload look at the bars of each goal that is saved.
+// retimingMemory is a Memory that has the payload look at the bars and rollbacks of each goal that is saved.
 type retimingMemory struct {
 	Memory
 	payload *swarmPayload
@@ -96,8 +97,11 @@ type retimingMemory struct {
 
 func (m retimingMemory) Save(service string, memory *api.HostMemory) error {
 	err := m.Memory.Save(service, memory)
-	if goal := new(api.Goal); err == nil && proto.Unmarshal(memory.Goal.GetBody(), goal) == nil && len(goal.RecentBars) > 0 {
-		go m.payload.retimeAfterBars(service, goal.RecentBars) // A rollback must not wait for it.
+	if goal := new(api.Goal); err == nil && proto.Unmarshal(memory.Goal.GetBody(), goal) == nil && len(goal.RecentBars)+len(goal.RecentRollbacks) > 0 {
+		go func() { // A rollback must not wait for it.
+			m.payload.retimeAfter(service, seenBarsName, goal.RecentBars, fleet.BarDigestBytes)
+			m.payload.retimeAfter(service, seenRollbacksName, goal.RecentRollbacks, fleet.RollbackDigestBytes)
+		}()
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 
 	"github.com/fleetwave/fleetwave/api"
+	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/reconcile"
 	"github.com/fleetwave/fleetwave/internal/host/volume"
 )
@@ -34,6 +35,11 @@ func foldersOf(service string, run *api.Run, home api.Run_Home) foldersKey {
 
 func (l *loop) findFolders(service string, find reconcile.FindFolders, done func(bool, error)) {
 	go func() {
+		if find.HasLeft {
+			l.RemoveDisposables(service)
+			l.post(func() { done(false, nil) })
+			return
+		}
 		keepsHome := l.Volumes.KeepsHome(service, find.FormerHome)
 		if find.Release == nil {
 			l.post(func() { done(keepsHome, nil) })
@@ -57,6 +63,13 @@ func (l *loop) searchFolders(service string, find reconcile.FindFolders) (volume
 		if err := l.Volumes.CheckUnrecorded(service, find.Release.GetRun()); err != nil {
 			return volume.Folders{}, err
 		}
+	}
+	mayReturnToUsersHome := !fleet.StatedHomes.KnownTo(l.Installed)
+	if find.Home == api.Run_HOME_DATA && (find.HadUsersHome || mayReturnToUsersHome) {
+		l.Volumes.KeepAccountHome(service, find.Release.GetRun().GetUser(), find.HadUsersHome)
+	}
+	if find.InheritsFormerHome {
+		find.Home = api.Run_HOME_UNSPECIFIED
 	}
 	return l.Volumes.Find(service, find.Release.GetRun(), find.Home, find.Idle)
 }

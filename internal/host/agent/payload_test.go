@@ -50,3 +50,18 @@ func TestAHostThatNeverHadABarredBuildRenewsTheTimesOfItsFiles(t *testing.T) {
 		t.Error("every file was renewed for a build that the host could compare")
 	}
 }
+
+func TestAHostThatMissedARolloutWhichBarredNothingRenewsTheTimesOfItsFiles(t *testing.T) {
+	r := newRig(t)
+	good, longAgo := r.serve("v1"), time.Now().Add(-time.Hour)
+	page := filepath.Join(r.data, servicesDir, "web", "last-build", "data")
+	var rollbacks []byte
+	for _, rollout := range []string{"first try", "second try"} {
+		check(os.Chtimes(page, longAgo, longAgo))
+		rollbacks = append(rollbacks, fleet.RollbackDigest("unknown", rollout)...)
+		goal := r.nextGoal(good, nil)
+		goal.RecentRollbacks = rollbacks
+		r.relay.greetWith(&api.RelayToHost{Goals: []*api.Signed{r.fleet.Sign(goal)}, Neighbourhoods: []*api.Neighbourhood{r.place}})
+		supervisortest.Eventually(t, "the file is newer", func() bool { return must(os.Stat(page)).ModTime().After(longAgo.Add(time.Minute)) })
+	}
+}

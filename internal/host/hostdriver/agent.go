@@ -104,6 +104,8 @@ type Config struct {
 	Secrets       Secrets // may be nil if no service has secrets
 	// FindFolders starts to look for a release's lasting folders, and calls done later. It may be nil if the host has no real disk.
 	FindFolders func(service string, find reconcile.FindFolders, done func(keepsHome bool, err error))
+	// HomeAwaitsRestart is that of reconcile.Config, for a service. It may be nil.
+	HomeAwaitsRestart func(service string) bool
 	// DataInUse, if set, is told of each build of a data service that is offered to programs. It must not block.
 	DataInUse func(service, build string)
 	// Renew starts to fetch a new certificate for the Identity, and does not block. It may be nil if labels never change.

@@ -90,6 +90,8 @@ func (a *Agent) addService(name string, memory *api.HostMemory, goal *api.Goal) 
 		Offered:       func(data string) reconcile.Offer { return a.offerTo(name, data) },
 		Excused:       func(program uint64) (excused, known bool) { excused, known = s.blame.excused[program]; return },
 		KeepsFolders:  a.FindFolders != nil && name != fleet.AgentService,
+
+		HomeAwaitsRestart: func() bool { return a.HomeAwaitsRestart != nil && a.HomeAwaitsRestart(name) },
 	}, memory, goal)
 	s.supervisor = a.Env.ConnectSupervisor(name, func(state *api.SupervisorState) {
 		if s.supervisorVersion = ""; state.Version != 0 {

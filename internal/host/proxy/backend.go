@@ -26,6 +26,7 @@ type Backend struct {
 	clients sync.WaitGroup // the connections and requests that are being passed to the program
 	// requests counts those that the http front is passing, without the streams.
 	requests atomic.Int64
+	repeats  repeats
 	// unready is set while the path of run.advertise is to fail.
 	unready atomic.Bool
 	// byAddress has the backend for each of the program's fronts, by the front's address. Their clients all count as this one's.

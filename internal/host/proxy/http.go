@@ -139,6 +139,9 @@ func (router *Router) passRequest(w http.ResponseWriter, r *http.Request) {
 		e := &exchange{
 			backend: b, links: b.linksFor(hungUp), client: w, body: body, hungUp: hungUp, versions: &router.versions, began: time.Now(),
 		}
+		if e.isRepeat = failedOn != nil && failedOn != b; e.isRepeat {
+			b.repeats.open.Add(1)
+		}
 		err := e.pass(r)
 		var op *net.OpError
 		refused := (errors.As(err, &op) && op.Op == "dial" || errors.Is(err, ErrDiverted)) && !body.touched.Load()
@@ -195,6 +198,8 @@ type exchange struct {
 	conn     *net.TCPConn // to the program, if a transport has made it
 	tape     *tape        // nil unless an HTTP/2 request has a body
 	isStream bool         // the answer has begun, and may never end
+
+	isRepeat bool // another program has failed to answer the request, and this one has yet to
 
 	rejected  bool // the transport would not send the request
 	malformed bool // there is no answer, and no program could have given one
@@ -273,6 +278,10 @@ func (e *exchange) passToTransport(transport http.RoundTripper, r *http.Request)
 func (e *exchange) answered(response *http.Response) {
 	e.answer, e.waitedForClient = response, e.body.timeWaiting()
 	e.latency = time.Since(e.began) - e.waitedForClient
+	if e.isRepeat {
+		e.isRepeat = false
+		e.backend.repeats.end(response != nil)
+	}
 }
 
 // finish counts the exchange, unless it failed and the client may be to blame.

@@ -23,6 +23,13 @@ type FindFolders struct {
 	Idle bool
 	// RanHere says that a good release with the same run.data has been started on this host.
 	RanHere bool
+	// InheritsFormerHome is that of api.StartProgram.
+	InheritsFormerHome bool
+	// HadUsersHome says that the service has had the home of this release's user as its former home, here or on other hosts.
+	HadUsersHome bool
+
+	// HasLeft says that the service has left the host, which is to delete its temporary folders. There is then no Release.
+	HasLeft bool
 
 	// isLastLook says that no program had a former home when this was asked, and lastProgram which had been started by then.
 	isLastLook  bool
@@ -46,6 +53,8 @@ func (m *Machine) hasFolders(r *api.Release) bool {
 	switch {
 	case !m.KeepsFolders || fleet.IsDataService(r.Run):
 		return true
+	case m.leftovers == beingRemoved:
+		return false
 	case last == nil:
 		last = &folderSearch{release: r}
 		m.folders[r.Id] = last
@@ -67,6 +76,11 @@ func (m *Machine) hasFolders(r *api.Release) bool {
 	})
 	find := m.homeQuestion()
 	find.Release, find.Home, find.Idle, find.RanHere = r, m.homeOf(r), idle, ranHere
+	find.HadUsersHome = m.hasHadFormerHome() && m.memory.FormerHome.User == r.Run.GetUser()
+	if find.InheritsFormerHome = m.inheritsFormerHome(r); find.InheritsFormerHome {
+		// A predecessor may have got to write there, and have saved, while no agent was running.
+		find.FormerHome.Unseen = true
+	}
 	m.act(Action{FindFolders: find, Why: "find the folders of " + name(r)})
 	return m.hasFolders(r) // This asks for a step in case it hangs.
 }
@@ -83,9 +97,33 @@ func (m *Machine) reviewFolders() {
 	}
 }
 
+// leftovers is the state of a service's temporary folders and caches.
+type leftovers int
+
+const (
+	mayExist leftovers = iota
+	beingRemoved
+	removed
+)
+
+// reviewLeftovers has those deleted once the service has left the host. A later service of that name must not find them.
+func (m *Machine) reviewLeftovers() {
+	isGone := m.goal.GetDeleted() || !fleet.Member(m.goal, m.Host)
+	switch {
+	case !m.KeepsFolders || !m.supervisorIsCurrent() || m.leftovers == beingRemoved:
+	case !isGone:
+		m.leftovers = mayExist
+	case m.leftovers == mayExist && len(m.supervisor.Programs) == 0:
+		m.leftovers = beingRemoved
+		m.act(Action{FindFolders: &FindFolders{HasLeft: true}, Why: "delete the service's temporary folders: it has left the host"})
+	}
+}
+
 // FoundFolders takes the result of a FindFolders.
 func (m *Machine) FoundFolders(now time.Duration, find FindFolders, keepsHome bool, err error) {
-	if m.foundHome(now, find, keepsHome); find.Release != nil {
+	if find.HasLeft {
+		m.leftovers = removed
+	} else if m.foundHome(now, find, keepsHome); find.Release != nil {
 		m.folders[find.Release.Id] = &folderSearch{release: find.Release, home: find.Home, ended: now, err: err}
 	}
 }

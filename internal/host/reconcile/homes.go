@@ -9,9 +9,9 @@ import (
 	"github.com/fleetwave/fleetwave/internal/fleet"
 )
 
-// A release has the home that its settings and the goal state. Two things are known only to the host. A release that was rolled out before
-// files could state a home keeps the one that it had, its former home. And if the host has files in that, the service's home is data here
-// at once, and everywhere once the leader has heard of it.
+// A release has the home that its settings and the goal state. One that was rolled out before files could state a home keeps the one that
+// it had, its former home, and later ones inherit that until the file states another. If the host has files in it, the service's home is
+// data here at once, and everywhere once the leader has heard of it.
 
 // formerHomeLookEvery is how soon a host notices the first file of a former home, if no program is started meanwhile.
 const formerHomeLookEvery = 5 * time.Second
@@ -42,6 +42,14 @@ func (rs *releases) homeOf(r *api.Release) api.Run_Home {
 		return api.Run_HOME_UNSPECIFIED
 	}
 	return stated
+}
+
+func (rs *releases) hasHadFormerHome() bool { return rs.memory.FormerHome.GetThrough() != 0 }
+
+// inheritsFormerHome is api.StartProgram's field of that name. A program that saves only as it stops would lose that in a read-only home.
+func (rs *releases) inheritsFormerHome(r *api.Release) bool {
+	isUnstated := fleet.HasHome(r.Run) && r.Run.GetHome() == api.Run_HOME_UNSPECIFIED
+	return rs.KeepsFolders && isUnstated && rs.hasHadFormerHome() && rs.homeOf(r) == api.Run_HOME_READ_ONLY
 }
 
 // keepsFormerHome is true also of the stable release with newer secrets, so that a rotation changes nothing else for its program.
@@ -83,10 +91,20 @@ func (rs *releases) inheritFormerHome() {
 	}
 }
 
+// learnFormerHome is for a host that remembers none, because it is new or has lost its memory. The files may be there all the same.
+func (rs *releases) learnFormerHome() {
+	if through := rs.goal.GetFormerHomeThrough(); rs.KeepsFolders && through != 0 && !rs.hasHadFormerHome() {
+		rs.memory.FormerHome, rs.dirty = &api.FormerHome{Through: through, User: rs.goal.FormerHomeUser, Unseen: true}, true
+	}
+}
+
 // noteFormerHome is called for a release whose program has a former home, or is about to get one.
-func (rs *releases) noteFormerHome(r *api.Release) {
+func (rs *releases) noteFormerHome(r *api.Release, isInherited bool) {
 	known := rs.memory.FormerHome
-	now := &api.FormerHome{Through: max(known.GetThrough(), r.Sequence), User: r.Run.GetUser(), Unseen: true}
+	now := &api.FormerHome{Through: known.GetThrough(), User: r.Run.GetUser(), Unseen: true}
+	if !isInherited {
+		now.Through = max(now.Through, r.Sequence)
+	}
 	if !proto.Equal(known, now) {
 		rs.memory.FormerHome, rs.dirty = now, true
 	}
@@ -103,7 +121,7 @@ func (m *Machine) reviewHome() {
 	}
 	former := m.program(m.hasFormerHome)
 	if former != nil {
-		m.noteFormerHome(former.Release)
+		m.noteFormerHome(former.Release, former.InheritedHome)
 	}
 	due := m.home.lookedAt == 0 && m.memory.HasStarted
 	if m.memory.FormerHome.GetUnseen() && !due {
@@ -158,4 +176,10 @@ func (m *Machine) mayTakeOver(next *api.Program) bool {
 	m.home.startedTooSoon = next.Id
 	m.stop(next, "the service's home has turned out to be data")
 	return false
+}
+
+// mustReplaceToMoveHome reports whether a program that an earlier agent has left is restarted, so that its home outlives the data folder.
+func (m *Machine) mustReplaceToMoveHome(p *api.Program) bool {
+	isLeft := p.Phase == api.Program_PHASE_SERVING && time.Duration(p.StartedNs) < m.startedAt
+	return isLeft && m.HomeAwaitsRestart != nil && m.HomeAwaitsRestart() && m.exclusive(p.Release, p.Release)
 }

@@ -13,7 +13,7 @@ import (
 // It must then be stopped first, as under stop-first. But the successor may equally have failed because of an outage, or because the
 // program has migrated its database. A stop is then in vain, and cannot be undone.
 //
-// So a healthy program is stopped only if it has been rolled back, and the service's file or an operator says so. An unhealthy one is
+// So a healthy program is stopped only if it has been rolled back, and the service's file, an operator or the leader says so. An unhealthy one is
 // stopped once a start beside it has failed.
 
 // An unhealthy program of a good release stays for sickPatience. If its successor ran and only failed its checks, as it does in
@@ -96,6 +96,8 @@ func (o *obstacles) reasonToMakeWay(old *api.Program, next *api.Release) string 
 		return "the two must not run at once"
 	case o.isOrderedOut(old, next):
 		return "the file or an operator says to stop it first"
+	case o.keepsRolledBack() && fleet.Lists(o.goal.StopFirstHosts[old.Release.Id], o.Host) && includes(o.good(), next):
+		return "half of the rollback's deadline has passed, and it does not start beside that"
 	case sick(old) && o.sickProgramIsInTheWay(old):
 		return "a start beside it has failed"
 	}

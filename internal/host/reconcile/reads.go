@@ -94,7 +94,7 @@ func named(v *api.DataVersion, name string) *api.DataVersion {
 func (m *Machine) reviewData() {
 	m.outdated = m.outdated[:0]
 	for _, p := range m.supervisor.Programs {
-		if m.mustReplaceForVariables(p) || slices.ContainsFunc(p.Data, func(v *api.DataVersion) bool { return m.mustReplaceFor(p, v) }) {
+		if m.mustReplaceForVariables(p) || m.mustReplaceToMoveHome(p) || slices.ContainsFunc(p.Data, func(v *api.DataVersion) bool { return m.mustReplaceFor(p, v) }) {
 			m.outdated = append(m.outdated, p.Id)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -113,6 +114,7 @@ func (w *world) do(words []string) {
 	switch verb {
 	case "goal": // goal EPOCH [stable=A] [fallback=A] [candidate=A] [wave] [bake=10s] [stage=A,B] [stage-large=A]
 		// [older=A,B] [withdrawn=A] [leaving=A] [follows=A] [canary] [stop-first=SEQUENCE] [deleted] [unshared] [data-home=SEQUENCE]
+		// [former-home=SEQUENCE] [stop-first-here=A]
 		goal := parseGoal(words[1:])
 		if body, _ := proto.Marshal(goal); !w.m.Goal(&api.Signed{Body: body}, goal) {
 			w.say("(ignored)")
@@ -318,6 +320,10 @@ func parseGoal(words []string) *api.Goal {
 			goal.ForbidsSharing = true
 		case "data-home":
 			goal.DataHomeThrough, _ = strconv.ParseUint(value, 10, 64)
+		case "former-home":
+			goal.FormerHomeThrough, _ = strconv.ParseUint(value, 10, 64)
+		case "stop-first-here":
+			goal.StopFirstHosts = map[string][]byte{release.Id: fleet.EncodeHosts(roaring.BitmapOf(1))}
 		case "deleted":
 			goal.Deleted = true
 		case "withdrawn":

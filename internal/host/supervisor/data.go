@@ -46,9 +46,9 @@ func (p *program) prepareData() error {
 	if err := p.takeOver(dir, ownerOf(info), p.order.GetDataUserFile()); err != nil {
 		return err
 	}
-	// In a folder that the file has picked for one of the machine's users, root may keep files of its own.
-	if user := p.template.uid(); !filepath.IsAbs(p.run.GetData()) || volume.SameBlock(user, user) {
-		handOverRestored(dir, p.ownsFilesAlone())
+	// In a folder that one of the machine's users had before the service, root may keep files of its own.
+	if user := p.template.uid(); !filepath.IsAbs(p.run.GetData()) || volume.SameBlock(user, user) || p.order.DataIsOwn {
+		p.takeRestored(dir, p.ownsFilesAlone())
 	}
 	if machines || info.Mode()&0o007 == 0 {
 		return nil

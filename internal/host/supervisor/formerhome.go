@@ -17,7 +17,8 @@ import (
 // known. Its first file may be the one that it is saving, so that home is looked into before the signal, and again before a kill.
 
 // giveFormerHome leaves a program that runs as one of the machine's users with that user's home.
-func (s *spec) giveFormerHome(order *api.StartProgram, env map[string]string) error {
+func (p *program) giveFormerHome(env map[string]string) error {
+	s, order := &p.template, p.order
 	if !hasOwnUser(order) {
 		return nil
 	}
@@ -28,7 +29,7 @@ func (s *spec) giveFormerHome(order *api.StartProgram, env map[string]string) er
 			return fmt.Errorf("was not started: it could not be given a home: %w", err)
 		}
 	}
-	handOverRestored(home, false)
+	p.takeRestored(home, false)
 	env["HOME"], s.Shared = home, append(s.Shared, home)
 	return nil
 }
@@ -41,7 +42,7 @@ func ownFormerHome(order *api.StartProgram, id uint32) string {
 func (s spec) formerHomeHasFiles(ctx context.Context, order *api.StartProgram) bool {
 	run := order.GetRelease().GetRun()
 	switch {
-	case order.GetHome() != api.Run_HOME_UNSPECIFIED || order.GetUsersDir() == "" || !fleet.HasHome(run) || run.GetUser() == "root":
+	case order.GetHome() != api.Run_HOME_UNSPECIFIED && s.InheritedHome == "" || order.GetUsersDir() == "" || !fleet.HasHome(run) || run.GetUser() == "root":
 		return false
 	case hasOwnUser(order):
 		return holdsInTime(ctx, func() bool { return volume.HasKeptFiles(ownFormerHome(order, s.uid())) })

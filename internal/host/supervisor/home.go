@@ -33,7 +33,7 @@ func (s *supervisor) giveHome(p *program, env map[string]string) (err error) {
 	t, home := &p.template, ""
 	switch p.order.GetHome() {
 	case api.Run_HOME_UNSPECIFIED:
-		return t.giveFormerHome(p.order, env)
+		return p.giveFormerHome(env)
 	case api.Run_HOME_DATA:
 		home, err = p.order.GetHomeDir(), p.prepareDataHome()
 	case api.Run_HOME_SCRATCH:
@@ -45,7 +45,12 @@ func (s *supervisor) giveHome(p *program, env map[string]string) (err error) {
 			return home, giveFolder(home, t.uid(), t.gid())
 		})
 	default:
-		home, err = s.makeReadOnlyHome(p)
+		if p.inheritsHome() && hasOwnUser(p.order) {
+			home = p.prepareInheritedHome(env)
+		}
+		if home == "" {
+			home, err = s.makeReadOnlyHome(p)
+		}
 		t.ReadOnly, t.Writable = append(t.ReadOnly, home), append(t.Writable, filepath.Join(home, cacheName))
 	}
 	if err != nil {
@@ -55,7 +60,13 @@ func (s *supervisor) giveHome(p *program, env map[string]string) (err error) {
 	if p.order.Home != api.Run_HOME_READ_ONLY {
 		t.Writable = append(t.Writable, home) // It may lie within the home of the program's user.
 	}
-	t.protectAccountHome(p.order, env)
+	if t.protectAccountHome(p.order, env); p.inheritsHome() && t.AccountHome != "" {
+		t.InheritedHome = t.AccountHome
+	}
+	if t.InheritedHome != "" && p.startsAlone { // The agent has just found it without files.
+		t.ReadOnly = nil
+		s.noteInheritedHome(p)
+	}
 	return nil
 }
 
@@ -105,7 +116,7 @@ func (p *program) prepareDataHome() error {
 	if err := p.takeOver(home, ownerOf(info), p.order.HomeUserFile); err != nil {
 		return err
 	}
-	handOverRestored(home, p.ownsFilesAlone())
+	p.takeRestored(home, p.ownsFilesAlone())
 	return nil
 }
 
@@ -140,10 +151,19 @@ func giveFolder(dir string, uid uint32, gid int) error {
 
 // disposablesDir has a service's folders that nobody needs once its programs have ended. Every user can pass through it.
 func (s *supervisor) disposablesDir(order *api.StartProgram) string {
-	if order.GetUsersDir() == "" {
-		return filepath.Join(s.dir, "scratch")
+	return disposablesDirOf(s.dir, order.GetUsersDir(), order.GetEnv()["FLEETWAVE_SERVICE"])
+}
+
+func disposablesDirOf(dir, usersDir, service string) string {
+	if usersDir == "" {
+		return filepath.Join(dir, "scratch")
 	}
-	return filepath.Join(order.UsersDir, order.GetEnv()["FLEETWAVE_SERVICE"]+".scratch")
+	return filepath.Join(usersDir, service+".scratch")
+}
+
+// RemoveDisposables deletes the temporary folders and the caches of a service that has no program. Its supervisor's folder is dir.
+func RemoveDisposables(dir, usersDir, service string) {
+	removeTree(disposablesDirOf(dir, usersDir, service))
 }
 
 // makeDisposable calls a function that makes a folder within a parent. That is in memory if the disk is full, read-only or hanging.

@@ -165,3 +165,21 @@ func TestAProgramThatFailsAsItStopsIsReported(t *testing.T) {
 		})
 	}
 }
+
+func TestTheListOfUsersHasTheHomeThatAFileStates(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only a root agent changes users")
+	}
+	r := newHomeRig(t, api.Run_HOME_SCRATCH)
+	r.run.User, r.run.Home = "nobody", api.Run_HOME_SCRATCH
+	r.says(`touch "$(getent passwd $(id -u) | cut -d: -f6)/orders"; ls ~/orders; echo "found $?"`, "found 0")
+}
+
+func TestTheFoldersOfAServiceThatHasLeftAreRemoved(t *testing.T) {
+	r := newHomeRig(t, api.Run_HOME_READ_ONLY)
+	first := r.says(`touch ~/.cache/left && echo first`, "first")
+	r.stop(first.Id)
+	r.await(first.Id, forgotten)
+	RemoveDisposables(r.dir, r.usersDir, "app")
+	r.says(`test -e ~/.cache/left; echo "second $?"`, "second 1")
+}

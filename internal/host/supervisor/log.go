@@ -31,6 +31,9 @@ type logFile struct {
 	// reopen is set when the folder has been replaced.
 	reopen atomic.Bool
 
+	// inBackground begins a write. It may be replaced before the first.
+	inBackground func(func())
+
 	mu sync.Mutex
 	// idle is closed when the last write has ended. The fields below belong to that write until then.
 	idle  chan struct{}
@@ -39,7 +42,9 @@ type logFile struct {
 	size  int64
 }
 
-func openLog(dir string) *logFile { return &logFile{path: filepath.Join(dir, logName)} }
+func openLog(dir string) *logFile {
+	return &logFile{path: filepath.Join(dir, logName), inBackground: func(write func()) { go write() }}
+}
 
 func (l *logFile) Write(text []byte) (int, error) {
 	l.mu.Lock()
@@ -49,10 +54,10 @@ func (l *logFile) Write(text []byte) (int, error) {
 	}
 	idle, own := make(chan struct{}), bytes.Clone(text)
 	l.idle = idle
-	go func() {
+	l.inBackground(func() {
 		defer close(idle)
 		l.write(own)
-	}()
+	})
 	select {
 	case <-idle:
 	case <-time.After(logHangsAfter):

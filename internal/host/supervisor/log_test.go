@@ -75,3 +75,27 @@ func TestASupervisorStaysWhileAWriteToItsLogHangs(t *testing.T) {
 	r.handOver()
 	r.awaitAdoption(p)
 }
+
+// A thread that a disk holds up keeps all of its files open, even once its process has been killed.
+func TestTheThreadThatWritesTheLogHoldsNoLockOfItsSupervisor(t *testing.T) {
+	r := newRig(t, api.Run_FRONT_NONE)
+	r.says("echo hello", "hello")
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*", r.supervisorPID()))
+	var writers int
+	for _, thread := range threads {
+		files, _ := filepath.Glob(thread + "/fd/*")
+		open := map[string]bool{}
+		for _, file := range files {
+			target, _ := os.Readlink(file)
+			open[target] = true
+		}
+		if open[filepath.Join(r.dir, logName)] {
+			if writers++; open[filepath.Clean(r.dir)] || open[runDirOf(r.dir)] {
+				t.Fatalf("%s has both", thread)
+			}
+		}
+	}
+	if writers == 0 {
+		t.Error("no thread has the log")
+	}
+}

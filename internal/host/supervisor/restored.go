@@ -5,18 +5,36 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/fleetwave/fleetwave/internal/support/clock"
 )
 
-// restoreSample is how many files of a folder each start looks at. A database may have millions.
-const restoreSample = 1000
+// A database may have millions of files. Backups are restored while no program runs, so only a supervisor's first start looks at them all.
+const (
+	// restoreSample is how many files of a folder any start looks at.
+	restoreSample = 1000
+	// maxRestoreSearch is how long a first start waits for a search that finds nothing. The search then goes on beside the program.
+	maxRestoreSearch = 5 * time.Second
+)
+
+// takeRestored hands over what root has restored in one of a program's folders.
+func (p *program) takeRestored(dir string, alone bool) {
+	searchEnds := clock.Boot() + maxRestoreSearch
+	looksOn := func(seen int) bool { return seen < restoreSample || p.startsFirst && clock.Boot() < searchEnds }
+	if handOverRestored(dir, alone, looksOn); p.startsFirst && clock.Boot() >= searchEnds {
+		go handOverRestored(dir, false, func(int) bool { return p.wanted.Err() == nil })
+	}
+}
 
 // handOverRestored gives a folder's owner the files that root has put there, as it does in restoring a backup. The program could not write to them.
 // It leaves links, files that have a name outside the folder, and whatever is mounted within the folder. It reports no failure, since the disk may be read-only.
 //
 // A file with several names is taken only if nothing else of the folder's owner is running, which could rename one so that it is counted twice.
-func handOverRestored(dir string, alone bool) {
+// It looks on for as long as it is told to, and to the end once it has found a file.
+func handOverRestored(dir string, alone bool, looksOn func(seen int) bool) {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return
@@ -41,7 +59,7 @@ func handOverRestored(dir string, alone bool) {
 			return
 		}
 		defer names.Close()
-		for ; found || seen < restoreSample; seen++ {
+		for ; found || looksOn(seen); seen++ {
 			next, err := names.Readdirnames(1)
 			if err != nil {
 				return

@@ -105,6 +105,7 @@ type rig struct {
 	portsDir, usersDir    string
 	portListens           map[string]string
 	home                  api.Run_Home
+	inheritsHome          bool
 	dataDir               string
 	homeDir, homeUserFile string
 	data                  []*api.DataVersion
@@ -248,7 +249,7 @@ func (r *rig) startBy(permitEnds time.Duration, command []string) uint64 {
 		Program: r.orders + 1, Release: &api.Release{Build: "b", Run: run}, ByNs: int64(permitEnds),
 		StartTimeoutMs: run.Health.StartTimeoutMs, Dir: r.build, Listen: r.address, PortListens: r.portListens, Renewable: r.renewable,
 		Env: env, Candidate: r.candidate, PortsDir: r.portsDir, UsersDir: r.usersDir, Home: r.home, HomeDir: r.homeDir, HomeUserFile: r.homeUserFile,
-		Data: r.data, DataDir: r.dataDir,
+		Data: r.data, DataDir: r.dataDir, InheritsFormerHome: r.inheritsHome,
 	}}})
 }
 

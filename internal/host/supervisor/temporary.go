@@ -11,19 +11,15 @@ import (
 )
 
 // A program that runs as its service's own user has a /tmp and a /var/tmp that only that service's programs see. One whose file names a user of
-// the machine shares those of the machine, as that user's other processes do. So does a release with a former home, which was tried with them.
+// the machine shares those of the machine, as that user's other processes do. So does a release from version 0.4.0, which was tried with them.
 
 // giveTemporaryFolders empties the service's /tmp if no program of it is running, as after a reboot. Its /var/tmp is never emptied.
 func (s *supervisor) giveTemporaryFolders(p *program) error {
 	if !hasOwnUser(p.order) || p.order.Home == api.Run_HOME_UNSPECIFIED || s.needsSharedFolders(p) {
 		return nil
 	}
-	s.mu.Lock()
-	first := !s.hasLaunched && p.startsAlone
-	s.hasLaunched = true
-	s.mu.Unlock()
 	parent, err := s.makeDisposable(p, func(parent string) (string, error) {
-		if first {
+		if p.startsFirst {
 			// removeScratch takes it for the folder of a program that has ended.
 			_ = os.Rename(filepath.Join(parent, "tmp"), filepath.Join(parent, fmt.Sprint(startPrefix, "0-", p.order.Program)))
 			go s.removeScratch(&program{order: p.order})

@@ -45,6 +45,7 @@ func (k *Keeper) KeepsHome(service string, former *api.FormerHome) bool {
 	if id == 0 {
 		return false
 	}
+	defer k.noteMisplaced(service, id)
 	if !isFile(k.homeFile(id)) && (HasKeptFiles(k.usualHome(id)) || HasKeptFiles(HomeIn(UsersDir(k.DataDir), id))) {
 		_, _ = k.keepHome(id, false) // The next start reports what is wrong.
 		return true

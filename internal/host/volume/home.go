@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
@@ -55,6 +54,7 @@ func onOneMount(a, b string) bool {
 // findHome returns the home of a service's own user. It never fails: if there is no lasting place, the home is in the agent's data folder.
 func (k *Keeper) findHome(id uint32, idle bool) string {
 	inData, home := HomeIn(UsersDir(k.DataDir), id), k.usualHome(id)
+	finishMove(inData, home)
 	// A link stands for a home that an operator has moved, or that has stayed beside a former identity folder.
 	if elsewhere, _ := filepath.EvalSymlinks(home); !isDir(home) && isDir(elsewhere) {
 		home = elsewhere
@@ -167,25 +167,4 @@ func moveBehindLink(from, to string) {
 		_ = os.Remove(to)
 	}
 	_ = atomicfile.SyncDir(filepath.Dir(to))
-}
-
-// maxCopiedHome bounds the delay of a start, and the room that a home takes from the identity's disk unasked.
-const maxCopiedHome = 256 << 20
-
-// moveAcrossDisks moves a home that no program is using. It leaves it where it is if it is large, or anything fails.
-func moveAcrossDisks(from, to string) {
-	var size int64
-	usage, _ := exec.Command("du", "-sk", from).Output()
-	if _, err := fmt.Sscan(string(usage), &size); err != nil || size<<10 > maxCopiedHome {
-		return
-	}
-	partial, former := to+".partial", from+".former"
-	_ = os.RemoveAll(partial)
-	defer os.RemoveAll(partial)
-	if exec.Command("cp", "-a", from, partial).Run() != nil || exec.Command("sync", "-f", partial).Run() != nil || move(partial, to) != nil {
-		return
-	}
-	if os.Rename(from, former) == nil {
-		_ = os.RemoveAll(former)
-	}
 }

@@ -84,7 +84,7 @@ func (k *Keeper) findAccountHome(service, userName string, id uint32) (string, e
 		return "", cmp.Or(err, fmt.Errorf("%s is another user's: keep run.user or, as root on the drained host, copy the service's files into %s and run `rm %s`",
 			known.Path, k.usualHome(id), file))
 	}
-	return known.Path, nil
+	return known.Path, k.checkOneHome(service, id, known.Path, wanted)
 }
 
 func errLacks(known *record, lack, file string) error {

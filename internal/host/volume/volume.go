@@ -36,12 +36,16 @@ type Keeper struct {
 	claiming sync.Mutex // held while a folder is given to a service
 	// unrecorded has, by service, the former home of one of the machine's users that was found to have files, until its record is known to be written.
 	unrecorded sync.Map
+	// misplaced has, by service, whether its home would leave the data folder if its program were restarted.
+	misplaced sync.Map
 }
 
 // Folders are those that one start of a program gets.
 type Folders struct {
 	// Data and DataUserFile are empty without run.data, and the others unless the home lasts. See api.StartProgram.
 	Data, DataUserFile, Home, HomeUserFile string
+	// DataIsOwn says that Data had no files of the machine's users when the service first got it.
+	DataIsOwn bool
 }
 
 // UsersDir is api.StartProgram's users_dir. It is empty unless this process is root.
@@ -76,7 +80,8 @@ func (k *Keeper) Find(service string, run *api.Run, home api.Run_Home, idle bool
 	if found.Data, err = v.find(run, firstID, idle); err != nil {
 		return Folders{}, fmt.Errorf("run.data: %w", err)
 	}
-	found.DataUserFile = v.userFile()
+	known, _ := readRecord(v.recordFile())
+	found.DataUserFile, found.DataIsOwn = v.userFile(), known != nil && !known.Found
 	return found, nil
 }
 

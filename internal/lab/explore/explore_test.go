@@ -98,10 +98,16 @@ func starveAndCrash(t *testing.T, missed int) {
 	}
 }
 
-func TestARollbackInAnOutageOfStartsStopsNoHealthyProgram(t *testing.T) {
+func TestARollbackInAnOutageOfStartsStopsOneHealthyProgramOrNone(t *testing.T) {
 	t.Parallel()
+	rollBackInAnOutageOfStarts(t, true, 0)
+	rollBackInAnOutageOfStarts(t, false, 1)
+}
+
+func rollBackInAnOutageOfStarts(t *testing.T, neverStopFirst bool, stops int) {
 	w := newRun(1, stormPace, nil)
 	w.spec.Policy = &api.Policy{WavesPercent: []float64{100}, BakeMs: 1000, DeadlineMs: deadline.Milliseconds(), RollbackDeadlineMs: 15_000}
+	w.spec.Policy.NeverStopFirst = neverStopFirst
 	w.populate(fleetSize{controllers: 1, relays: 1, hosts: 4, builders: 1})
 	w.people.mergeFix()
 	w.converge()
@@ -112,7 +118,7 @@ func TestARollbackInAnOutageOfStartsStopsNoHealthyProgram(t *testing.T) {
 	}
 	w.playOutage(scenario.OfStart, time.Minute)
 	w.people.order(&api.Command{Kind: &api.Command_Rollback{Rollback: &api.RollbackRequest{}}})
-	if w.pass(time.Minute); w.counts[StopsFirst] != 0 || w.failed() {
+	if w.pass(time.Minute); w.counts[StopsFirst] != stops || w.failed() {
 		t.Errorf("%d programs have made way; violations: %v", w.counts[StopsFirst], w.violations)
 	}
 }

@@ -51,8 +51,8 @@ func (c *checker) mayStopUnhealthy(h *host, old *world.Program, known *api.Goal)
 	return start.successorFailedAt != 0 && (!good || c.w.now()-start.failedAt >= patience)
 }
 
-// mayStopHealthy reports whether P3 lets a host stop a healthy program for another release. The program must have been rolled back, and the
-// service's file must say so. No operator here orders `rollback --stop-first`, so a goal that claims such an order excuses nothing.
+// mayStopHealthy reports whether P3 lets a host stop a healthy program for another release. The program must have been rolled back. The
+// service's file must say so, or else the leader, after a failed start beside it. No operator here orders `rollback --stop-first`, so a goal that claims such an order excuses nothing.
 func (c *checker) mayStopHealthy(h *host, old *world.Program, known *api.Goal) bool {
 	isOld := func(r *api.Release) bool { return r.GetId() == old.Release.Id }
 	succeeded := slices.ContainsFunc(c.successes, func(s success) bool { return s.rollout == old.Release.Rollout })
@@ -60,7 +60,8 @@ func (c *checker) mayStopHealthy(h *host, old *world.Program, known *api.Goal) b
 		return r.id == old.Release.Rollout && r.withdrawnIn != 0 && r.withdrawnIn <= known.GetEpoch()
 	})
 	rolledBack := !slices.ContainsFunc(allowed(known, h), isOld) && (!succeeded || withdrawn)
-	return rolledBack && c.w.spec.Policy.StopFirstOnRollback
+	isTold := fleet.Lists(known.GetStopFirstHosts()[old.Release.Id], h.Node) && c.attempts[old].successorFailedAt != 0
+	return rolledBack && (c.w.spec.Policy.StopFirstOnRollback || isTold && !c.w.spec.Policy.NeverStopFirst)
 }
 
 // noteWithdrawals dates each rollout that has been taken back. A goal does not list a success that changed only the settings, since its build stays good.

@@ -26,7 +26,7 @@ var renamed = map[string]string{
 
 	"Policy.waves_percent": "waves", "Policy.comparisons": "compare", "Policy.max_unavailable": "max_unavailable.total",
 	"Policy.max_unavailable_per_rack": "max_unavailable.per_rack", "Policy.max_unavailable_per": "max_unavailable.per",
-	"TrafficPolicy.observe_only": "", "Comparison.pass_if_missing": "", "Comparison.header_secrets": "",
+	"Policy.never_stop_first": "", "TrafficPolicy.observe_only": "", "Comparison.pass_if_missing": "", "Comparison.header_secrets": "",
 
 	"Service.family": "", "Read.reload": "", "Read.signal": "", "Read.request_path": "", "Read.confirm_path": "confirm.http", "Read.confirm_command": "confirm.command",
 
@@ -96,6 +96,7 @@ func writeIrregular(section outline, m proto.Message) {
 		putIf(m.Http, "front", "http")
 	case *api.Policy:
 		putIf(m.BakeMs == 0, "bake", "0s")
+		putIf(m.NeverStopFirst && !m.StopFirstOnRollback, "stop_first_on_rollback", false)
 		if count, isWhole := m.MinHealthy[fleet.WholeService]; isWhole {
 			section.put("min_healthy", plain(count))
 		}

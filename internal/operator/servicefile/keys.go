@@ -294,8 +294,11 @@ func rolloutFields(p *api.Policy) fields {
 		"deadline": positiveMillis(&p.DeadlineMs),
 		// When every reachable host must be back. 10 minutes at most. Default: `10m`.
 		"rollback_deadline": positiveMillis(&p.RollbackDeadlineMs),
-		// `true` has hosts stop a program that was rolled back before they start the previous one, as `rollback --stop-first` does. Default: `false`.
-		"stop_first_on_rollback": func(v value) { p.StopFirstOnRollback = v.oneOf("true", "false") == "true" },
+		// Whether hosts stop a program that was rolled back before they start the previous one. `true` is at once, as with `rollback --stop-first`, and `false` is never. Default: at half of `rollback_deadline`, if that helps.
+		"stop_first_on_rollback": func(v value) {
+			p.StopFirstOnRollback = v.oneOf("true", "false") == "true"
+			p.NeverStopFirst = !p.StopFirstOnRollback
+		},
 		// Judges a build by its requests: a mode, or a section. It needs the `http` front.
 		"traffic": func(v value) { p.Traffic = trafficPolicy(v) },
 		// A list of comparisons of the new hosts with the old.

@@ -266,8 +266,8 @@ def secrets_across_a_rollback(f: Fleet) -> None:
 
 @scenario(50, hosts=3)
 def no_stop_on_a_guess(f: Fleet) -> None:
-    """The earlier build cannot start beside the one that is rolled back. Hosts serve on past the deadline, until the stop is ordered."""
-    f.apply(rollbackDeadlineMs=8000)
+    """The earlier build cannot start beside the one that is rolled back. Its file forbids a stop, so hosts serve on until one is ordered."""
+    f.apply(rollbackDeadlineMs=8000, neverStopFirst=True)
     f.settle("shy", mode="shy")
     rollout = f.settle("locking", mode="lock")
     f.due("P6", "locking", PATIENCE, "a success")

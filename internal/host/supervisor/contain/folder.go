@@ -54,3 +54,23 @@ func (v *View) ShowReadOnly(dir, at string) error {
 		return moveMount(tree, to, 0)
 	})
 }
+
+// MakeWritable undoes AlsoReadOnly for one folder in the view of a program that is running.
+func (v *View) MakeWritable(dir string) error {
+	fd, err := unix.Openat2(int(v.root.Fd()), dir, &unix.OpenHow{
+		Flags: unix.O_PATH | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_MAGICLINKS,
+	})
+	if err != nil {
+		return fmt.Errorf("finding %s as the program sees it: %w", dir, err)
+	}
+	defer unix.Close(fd)
+	return onSpareThread(func() error {
+		if err := errors.Join(unix.Unshare(unix.CLONE_FS), unix.Setns(int(v.namespace.Fd()), unix.CLONE_NEWNS)); err != nil {
+			return err
+		}
+		if err := unix.MountSetattr(fd, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_clr: unix.MOUNT_ATTR_RDONLY}); err != nil {
+			return fmt.Errorf("making %s writable: %w; that needs Linux 5.12", dir, err)
+		}
+		return nil
+	})
+}

@@ -133,7 +133,8 @@ func mayPass(user *syscall.Credential, dir string) bool {
 	return stat.Mode&unix.S_IXGRP != 0 && (noList == nil || stat.Gid == user.Gid || slices.Contains(user.Groups, stat.Gid))
 }
 
-// AppendInView makes a file seem to have more text at its end, if it exists. It must follow a successful ViewReadOnly.
+// AppendInView makes a list of users seem to have another line, if it exists. A user that it lists already gets only that line's home.
+// It must follow a successful ViewReadOnly.
 func AppendInView(path, text string) error {
 	original, err := os.ReadFile(path)
 	if err != nil {
@@ -145,10 +146,23 @@ func AppendInView(path, text string) error {
 		return fmt.Errorf("making room for a copy of %s: %w", path, err)
 	}
 	return errors.Join(
-		os.WriteFile(copyPath, []byte(strings.TrimSuffix(string(original), "\n")+"\n"+text), 0o644),
+		os.WriteFile(copyPath, []byte(withUser(string(original), text)), 0o644),
 		os.Chmod(copyPath, 0o644),
 		unix.Mount(copyPath, path, "", unix.MS_BIND, ""),
 		unix.Unmount(scratch, unix.MNT_DETACH))
+}
+
+func withUser(list, line string) string {
+	const nameField, homeField = 0, 5
+	lines, wanted := strings.Split(list, "\n"), strings.Split(line, ":")
+	for i := range lines {
+		if fields := strings.Split(lines[i], ":"); min(len(fields), len(wanted)) > homeField && fields[nameField] == wanted[nameField] {
+			fields[homeField] = wanted[homeField]
+			lines[i] = strings.Join(fields, ":")
+			return strings.Join(lines, "\n")
+		}
+	}
+	return strings.TrimSuffix(list, "\n") + "\n" + line
 }
 
 // CanViewReadOnly reports whether this process's children can use ViewReadOnly.

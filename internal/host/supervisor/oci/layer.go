@@ -40,6 +40,7 @@ const (
 type Layers struct {
 	mu   sync.Mutex
 	kept []layer
+	last string // the build that was opened last
 }
 
 type layer struct {
@@ -48,6 +49,7 @@ type layer struct {
 	maxBytes  int64
 	config    image.Config
 	namespace *os.File
+	names     *os.File // the attribute layer's folder, by which it is reached from outside the namespace
 }
 
 // Open returns how the image in a build's folder is run, and a mount namespace that has its attribute layer. The image's ids
@@ -65,11 +67,18 @@ func (l *Layers) Open(build string, firstID uint32, maxBytes int64) (image.Confi
 		}
 		if len(l.kept) == keptLayers {
 			l.kept[0].namespace.Close()
+			l.kept[0].names.Close()
 			l.kept = l.kept[1:]
 		}
 		i = len(l.kept)
 		l.kept = append(l.kept, made)
 	}
+	for _, other := range l.kept {
+		if build != l.last && other.build != build {
+			l.kept[i].retimeAfter(other)
+		}
+	}
+	l.last = build
 	fd, err := unix.FcntlInt(l.kept[i].namespace.Fd(), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
 		return image.Config{}, nil, err
@@ -89,6 +98,9 @@ func makeLayer(build string, firstID uint32, maxBytes int64) (layer, error) {
 		err := enterNewNamespace()
 		if err == nil {
 			err = made.fill(description.Entries)
+		}
+		if err == nil {
+			made.names, err = os.Open(attributeLayer)
 		}
 		if err == nil {
 			made.namespace, err = os.Open("/proc/thread-self/ns/mnt")

@@ -169,6 +169,7 @@ func routes(name string, startsSick bool) *http.ServeMux {
 	mux.HandleFunc("/move", func(http.ResponseWriter, *http.Request) { moved.Store(true) })
 	mux.Handle("/elsewhere", http.RedirectHandler("https://shop.test/", http.StatusMovedPermanently))
 	mux.HandleFunc("/client", func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, name, " ", r.RemoteAddr) })
+	mux.HandleFunc("/die", func(http.ResponseWriter, *http.Request) { syscall.Exit(3) })
 	mux.HandleFunc("/sicken", func(http.ResponseWriter, *http.Request) { sick.Store(true) })
 	mux.HandleFunc("/recover", func(http.ResponseWriter, *http.Request) { sick.Store(false) })
 	mux.HandleFunc("/self", func(w http.ResponseWriter, _ *http.Request) {
