@@ -50,6 +50,19 @@ func TestARevertKeepsWhatHasShippedWithoutTheCulprit(t *testing.T) {
 	w.expectBranch("sound off one feature", job.Culprit.Commit, job.Dependants[0])
 }
 
+func TestADependantDoesNotComeBackWhenItsRevertIsTakenOut(t *testing.T) {
+	w := newRevertWorld(t)
+	job := w.job(w.change("b.txt", "bad"))
+	dependant := w.change("c.txt", "needs it")
+	w.git("revert", "--no-edit", dependant)
+	w.git("push", "origin", "main")
+	job.Dependants = []string{dependant, w.git("rev-parse", "HEAD")}
+	if err := w.handOut(job); err != nil {
+		t.Fatal(err)
+	}
+	w.expectBranch("sound", append([]string{job.Culprit.Commit}, job.Dependants...)...)
+}
+
 func TestNoRevertTakesOutALiveCommit(t *testing.T) {
 	w := newRevertWorld(t)
 	job := w.job(w.change("b.txt", "bad"))

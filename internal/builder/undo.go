@@ -149,9 +149,11 @@ func (m *mirror) undoCulprit(ctx context.Context, job *api.RevertJob, later []co
 func (m *mirror) undoFromTip(ctx context.Context, job *api.RevertJob, later []commit, tip string) (tree string, undone []*api.Change, err error) {
 	undone = []*api.Change{job.Culprit}
 	before := job.Culprit.Commit
+	// A dependant is gone already only if its revert stays.
+	staying := slices.DeleteFunc(slices.Clone(later), func(c commit) bool { return slices.Contains(job.Dependants, c.Id) })
 	for _, c := range later {
 		if slices.Contains(job.Dependants, c.Id) {
-			switch gone, err := m.whollyReverted(ctx, later, before, c.Id); {
+			switch gone, err := m.whollyReverted(ctx, staying, before, c.Id); {
 			case err != nil:
 				return "", nil, err
 			case gone:

@@ -14,6 +14,8 @@ Builds undo what they lack from the tip. If the culprit had a dependant, its rev
 
 A revert first undoes the culprit and its known dependants from the tip, as builds do. It replays only if that conflicts. The job names the live commits, and a revert that would take one out is refused.
 
+The first version passed over a dependant that had been reverted, even if that revert was taken out too, and so brought the dependant back. Random histories found that, at seed 79.
+
 ## Cost
 
 The field `RevertJob.live`.
