@@ -23,6 +23,9 @@ func (k *Keeper) CheckMounts(service string, run *api.Run) error {
 		if now, _ := describe(dir); known != nil && !known.isSameFolder(now) && !isMountPoint(known.MountPoint) {
 			return fmt.Errorf("run.mounts: %w", errLacks(known, "is on a disk that is not mounted", file))
 		}
+		if err := checkDisks(dir, known, file); err != nil {
+			return fmt.Errorf("run.mounts: %w", err)
+		}
 		_ = recordFolder(dir, file) // A mount may be a single file, and a full disk must not keep the program from starting.
 	}
 	return nil

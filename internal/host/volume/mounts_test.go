@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"os"
 	"strings"
 	"testing"
 
@@ -21,4 +22,31 @@ func TestNoProgramStartsWithoutTheDiskOfAWritableMount(t *testing.T) {
 		t.Errorf("without the disk: %v", err)
 	}
 	do(t, unix.Mount("tmpfs", disk, "tmpfs", 0, ""), start()) // A folder in memory is empty after each reboot.
+}
+
+func TestNeitherABindMountNorAFolderAboveHidesThatADiskIsMissing(t *testing.T) {
+	for _, isBound := range []bool{true, false} {
+		k, above, named := newKeeper(t), t.TempDir(), t.TempDir()
+		mountDisks(t, above)
+		disk := above + "/db"
+		if do(t, os.Mkdir(disk, 0o755)); !isBound {
+			named = above
+		}
+		boot := func(hasDisk bool) error {
+			if hasDisk {
+				do(t, unix.Mount("disk", disk, "tmpfs", 0, ""))
+				defer unix.Unmount(disk, 0)
+			}
+			if isBound {
+				do(t, unix.Mount(disk, named, "", unix.MS_BIND, ""))
+				defer unix.Unmount(named, 0)
+			}
+			return k.CheckMounts("db", &api.Run{Mounts: []string{named + ":rw"}})
+		}
+		do(t, boot(true))
+		if boot(false) == nil {
+			t.Errorf("a program may start without the disk, where that it is bound is %v", isBound)
+		}
+		do(t, boot(true))
+	}
 }
