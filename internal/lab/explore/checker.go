@@ -62,6 +62,8 @@ type checker struct {
 	replicas  replicaWatch
 	// restarts has the order of each, by its id.
 	restarts map[string]*api.RestartRequest
+	// lateForRestart has the hosts without which some restart has succeeded.
+	lateForRestart []*host
 }
 
 // A success is the commit of a rollout's success.

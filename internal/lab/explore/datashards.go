@@ -95,7 +95,8 @@ func (w *dataRun) checkDataReplica(h *dataHost, e world.ProgramEvent) {
 	for _, other := range w.dataHosts {
 		// Which of two stops came first says nothing about which of them was hurried.
 		isHurried = isHurried || other != h && other.tookTurn && other.hurriedAt >= other.upAt
-		isInTurn := other != h && other.tookTurn && max(other.troubledAt, other.movedAt) < other.stoppedAt && w.now() < other.stoppedAt+servingWithin
+		mayBeHeldUp := w.counts[Faults] > 0 && w.now() >= other.stoppedAt+servingWithin
+		isInTurn := other != h && other.tookTurn && max(other.troubledAt, other.movedAt) < other.stoppedAt && !mayBeHeldUp
 		if isInTurn {
 			inAll = append(inAll, other.Name)
 		}
@@ -114,16 +115,28 @@ func (w *dataRun) checkDataReplica(h *dataHost, e world.ProgramEvent) {
 	if isHurried {
 		kept, most, mostInAll = min(kept, 1), 0, 0
 	}
-	// An operator who moves a host takes no turn for that. The shard may lose it while another replica is about to stop.
-	justMoved := slices.ContainsFunc(w.dataHosts, func(other *dataHost) bool {
-		return other.movedAt != 0 && w.now() < other.movedAt+fleet.ExtendedPermitDrain
-	})
+	left, joined := w.justMoved(h.Labels[shardLabel])
 	switch shard := fleet.ShardOf(h.Node, shardLabel); {
-	case len(up) < int(kept) && h.servesItsShard(p.Program) && !justMoved:
+	case len(up)+left < int(kept) && h.servesItsShard(p.Program):
 		w.violate("P3", "%s stopped its program, and left %s with %v, and not the %d replicas that it must keep", h.Name, shard, up, kept)
-	case most > 0 && len(switching) > most && !justMoved:
+	case most > 0 && len(switching) > most+joined:
 		w.violate("P3", "%s stopped its program, so that %v of %s were switching, and only %d may", h.Name, switching, shard, most)
 	case mostInAll > 0 && len(inAll) > mostInAll:
 		w.violate("P3", "%s stopped its program, so that %v were switching, and only %d may", h.Name, inAll, mostInAll)
 	}
+}
+
+// justMoved counts the hosts that have left a shard, and that have joined it, within the life of a permit. An operator who moves a host takes
+// no turn for that. So the shard may lose it while another replica is about to stop, or gain it with a turn that it got in the other.
+func (w *dataRun) justMoved(shard string) (left, joined int) {
+	for _, h := range w.dataHosts {
+		switch {
+		case h.movedAt == 0 || w.now() >= h.movedAt+fleet.ExtendedPermitDrain:
+		case h.Labels[shardLabel] == shard:
+			joined++
+		default: // There are only two shards.
+			left++
+		}
+	}
+	return left, joined
 }

@@ -2,7 +2,6 @@ package explore
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/fleetwave/fleetwave/api"
@@ -50,7 +49,7 @@ func (c *checker) checkRestarts(cmd *api.Command) bool {
 	return true
 }
 
-// restartOfLateHosts requires that a restart goes on only for hosts that some order was for, and returns the order for just those.
+// restartOfLateHosts requires that a restart goes on only for hosts that have missed one, and returns the order for just those.
 func (c *checker) restartOfLateHosts(r *api.Rollout, encoded []byte) *api.RestartRequest {
 	late, names := fleet.Hosts(encoded), &api.Values{}
 	for _, h := range c.w.hosts {
@@ -58,8 +57,8 @@ func (c *checker) restartOfLateHosts(r *api.Rollout, encoded []byte) *api.Restar
 			continue
 		}
 		names.AnyOf = append(names.AnyOf, h.Name)
-		if !slices.ContainsFunc(slices.Collect(maps.Values(c.restarts)), func(o *api.RestartRequest) bool { return fleet.Selects(o.Hosts, h.Node) }) {
-			c.w.violate("P4", "restart %s is for %s, which no order has named", r.Id, h.Name)
+		if !slices.Contains(c.lateForRestart, h) {
+			c.w.violate("P4", "restart %s is for %s, which has missed none", r.Id, h.Name)
 		}
 	}
 	return &api.RestartRequest{Hosts: &api.Selector{Labels: map[string]*api.Values{"name": names}}}
@@ -72,7 +71,9 @@ func (c *checker) checkRestarted(r *api.Rollout) {
 		asked := h.stage() == int(r.StageIndex) && fleet.Selects(c.watching(r.Id).restart.GetHosts(), h.Node) && !h.isCanary()
 		named := slices.Contains(slices.Concat(e.Excluded, e.Ignored, e.Slow), h.Name) ||
 			slices.ContainsFunc(e.Missing, func(m *api.MissingHost) bool { return m.Name == h.Name })
-		if asked && !named && !h.orderedOut && !c.hasBaked(h, r) {
+		if asked && (named || h.orderedOut) {
+			c.lateForRestart = append(c.lateForRestart, h)
+		} else if asked && !c.hasBaked(h, r) {
 			c.w.violate("P6", "restart %s has succeeded, and %s has no fresh program that was healthy through the last bake", r.Id, h.Name)
 		}
 	}
