@@ -86,6 +86,9 @@ func (c checkout) showWholeHistory(ctx context.Context, commit string) error {
 	if len(originals) == 0 {
 		return err
 	}
+	if made, err := c.mirror.log(ctx, "-1", commit); err != nil || made[0].firstParent() == originals[0] {
+		return err // Git refuses a graft that changes nothing.
+	}
 	_, err = c.preparer().git(ctx, c.dir, "replace", "--force", "--graft", commit, originals[0])
 	return err
 }

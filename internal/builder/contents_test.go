@@ -121,3 +121,11 @@ func TestAServicesFirstCommitIsCoveredByInOrder(t *testing.T) {
 		t.Errorf("the controllers were told %v", first)
 	}
 }
+
+func TestACommitThatQuotesOneOfFleetwavesKeepsItsHistory(t *testing.T) {
+	w := newWorld(t)
+	b, original := w.builder(Config{}), w.script("git rev-list --count HEAD > out")
+	for _, count := range []string{"2", "3"} {
+		w.expectOutcome(b, w.commit("A squashed fix\n\n* Build it without others\n\n"+standsForTrailer+original), "built: "+count)
+	}
+}

@@ -16,9 +16,11 @@ import (
 // This file works out what a branch looks like without some of its commits. It does so in the mirror and not in a checkout,
 // so nothing that a build has written can take part.
 
+const fleetwaveEmail = "fleetwave@localhost"
+
 var fleetwaveAsAuthor = []string{
-	"GIT_AUTHOR_NAME=Fleetwave", "GIT_AUTHOR_EMAIL=fleetwave@localhost",
-	"GIT_COMMITTER_NAME=Fleetwave", "GIT_COMMITTER_EMAIL=fleetwave@localhost",
+	"GIT_AUTHOR_NAME=Fleetwave", "GIT_AUTHOR_EMAIL=" + fleetwaveEmail,
+	"GIT_COMMITTER_NAME=Fleetwave", "GIT_COMMITTER_EMAIL=" + fleetwaveEmail,
 }
 
 const (
@@ -270,7 +272,14 @@ var standsForLine = regexp.MustCompile(`(?m)^` + standsForTrailer + `([0-9a-f]{4
 func (m *mirror) standsFor(ctx context.Context, revisions ...string) (originals []string, err error) {
 	commits, err := m.log(ctx, revisions...)
 	for _, c := range commits {
-		if found := standsForLine.FindStringSubmatch(c.body); found != nil && m.has(ctx, found[1]) {
+		found := standsForLine.FindStringSubmatch(c.body)
+		if found == nil || !m.has(ctx, found[1]) {
+			continue
+		}
+		// A squash quotes such a commit's message, and a rebase copies it. Both have another committer.
+		if committer, err := m.gitOnce(ctx, "log", "-1", "--no-show-signature", "--format=%ce", c.Id, "--"); err != nil {
+			return nil, err
+		} else if committer == fleetwaveEmail {
 			originals = append(originals, found[1])
 		}
 	}
