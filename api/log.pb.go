@@ -103,6 +103,8 @@ type Command struct {
 	Rules uint32 `protobuf:"varint,8,opt,name=rules,proto3" json:"rules,omitempty"`
 	// With rollback: the operator named no rollout, and the leader has filled in the one that was meant when the order came.
 	RolloutPinned bool `protobuf:"varint,84,opt,name=rollout_pinned,json=rolloutPinned,proto3" json:"rollout_pinned,omitempty"`
+	// With rollback and follow_rollback: the leader knows of no host that is healthy on the release of the running rollout.
+	NoHostHealthy bool `protobuf:"varint,11950,opt,name=no_host_healthy,json=noHostHealthy,proto3" json:"no_host_healthy,omitempty"`
 	// With no kind: replaces the snapshot's stores_away.
 	StoresAway *StoresAway `protobuf:"bytes,410,opt,name=stores_away,json=storesAway,proto3" json:"stores_away,omitempty"`
 	// The order asked for bars to be lifted. It is here to tell a repeat by, since lift_bars differs in one.
@@ -360,6 +362,13 @@ func (x *Command) GetRules() uint32 {
 func (x *Command) GetRolloutPinned() bool {
 	if x != nil {
 		return x.RolloutPinned
+	}
+	return false
+}
+
+func (x *Command) GetNoHostHealthy() bool {
+	if x != nil {
+		return x.NoHostHealthy
 	}
 	return false
 }
@@ -3510,7 +3519,9 @@ type SettingsChange struct {
 	// If orders to set variables have made it: those, oldest first. Should the settings beneath them fail, run is made anew from these.
 	Edits []*VariableEdit `protobuf:"bytes,11100,rep,name=edits,proto3" json:"edits,omitempty"`
 	// With edits: they were made on top of a waiting file, whose place this change has taken.
-	EditsOnFile   bool `protobuf:"varint,11101,opt,name=edits_on_file,json=editsOnFile,proto3" json:"edits_on_file,omitempty"`
+	EditsOnFile bool `protobuf:"varint,11101,opt,name=edits_on_file,json=editsOnFile,proto3" json:"edits_on_file,omitempty"`
+	// The order asked for another try of rejected settings.
+	Retried       bool `protobuf:"varint,13900,opt,name=retried,proto3" json:"retried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3647,6 +3658,13 @@ func (x *SettingsChange) GetEdits() []*VariableEdit {
 func (x *SettingsChange) GetEditsOnFile() bool {
 	if x != nil {
 		return x.EditsOnFile
+	}
+	return false
+}
+
+func (x *SettingsChange) GetRetried() bool {
+	if x != nil {
+		return x.Retried
 	}
 	return false
 }
@@ -7177,7 +7195,7 @@ var File_log_proto protoreflect.FileDescriptor
 const file_log_proto_rawDesc = "" +
 	"\n" +
 	"\tlog.proto\x12\ffleetwave.v1\x1a\n" +
-	"once.proto\x1a\vafter.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\rcontrol.proto\x1a\vfleet.proto\x1a\rfreezes.proto\x1a\freport.proto\x1a\x0fvariables.proto\x1a\ftryout.proto\x1a\rrestart.proto\"\xde4\n" +
+	"once.proto\x1a\vafter.proto\x1a\faccess.proto\x1a\fshards.proto\x1a\rcontrol.proto\x1a\vfleet.proto\x1a\rfreezes.proto\x1a\freport.proto\x1a\x0fvariables.proto\x1a\ftryout.proto\x1a\rrestart.proto\"\x875\n" +
 	"\aCommand\x12#\n" +
 	"\x02at\x18\x01 \x01(\v2\x13.fleetwave.v1.StampR\x02at\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12 \n" +
@@ -7192,7 +7210,8 @@ const file_log_proto_rawDesc = "" +
 	"\broll_out\x18Z \x01(\bR\arollOut\x12$\n" +
 	"\rsoak_failures\x18\xaf\x01 \x01(\rR\fsoakFailures\x12\x18\n" +
 	"\x05rules\x18\b \x01(\rB\x02\x18\x01R\x05rules\x12%\n" +
-	"\x0erollout_pinned\x18T \x01(\bR\rrolloutPinned\x12:\n" +
+	"\x0erollout_pinned\x18T \x01(\bR\rrolloutPinned\x12'\n" +
+	"\x0fno_host_healthy\x18\xae] \x01(\bR\rnoHostHealthy\x12:\n" +
 	"\vstores_away\x18\x9a\x03 \x01(\v2\x18.fleetwave.v1.StoresAwayR\n" +
 	"storesAway\x12\x14\n" +
 	"\x05retry\x18\t \x01(\bR\x05retry\x12/\n" +
@@ -7487,7 +7506,7 @@ const file_log_proto_rawDesc = "" +
 	"\x05freed\x18\x06 \x01(\v2\x13.fleetwave.v1.StampR\x05freed\x12%\n" +
 	"\ffailed_build\x18\a \x01(\tB\x02\x18\x01R\vfailedBuild\x12\x1a\n" +
 	"\bborrowed\x18\b \x01(\bR\bborrowed\x12\x14\n" +
-	"\x05stage\x18\t \x01(\rR\x05stage\"\xdd\x04\n" +
+	"\x05stage\x18\t \x01(\rR\x05stage\"\xf8\x04\n" +
 	"\x0eSettingsChange\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\tR\x06author\x12'\n" +
@@ -7504,7 +7523,8 @@ const file_log_proto_rawDesc = "" +
 	"\x0edespite_freeze\x18\xa0Q \x01(\tR\rdespiteFreeze\x12\x1e\n" +
 	"\bwas_held\x18\xa8- \x01(\bB\x02\x18\x01R\awasHeld\x121\n" +
 	"\x05edits\x18\xdcV \x03(\v2\x1a.fleetwave.v1.VariableEditR\x05edits\x12#\n" +
-	"\redits_on_file\x18\xddV \x01(\bR\veditsOnFile\"A\n" +
+	"\redits_on_file\x18\xddV \x01(\bR\veditsOnFile\x12\x19\n" +
+	"\aretried\x18\xccl \x01(\bR\aretried\"A\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_WAITING\x10\x00\x12\x11\n" +
 	"\rSTATE_SHIPPED\x10\x01\x12\x12\n" +
