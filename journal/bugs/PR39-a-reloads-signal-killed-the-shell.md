@@ -6,7 +6,7 @@
 
 **Cause.** A command with a variable runs under `/bin/sh -c`, and dash stays as the parent. The signal went to that shell.
 
-**Fix.** A signal for the command's own process passes over a shell that has no trap for it (`contain.PastShells`). That holds for `stop_signal_to: main` too, and for wrapper scripts and stored services, which a check in `apply` could not have reached. And a program that dies of its reload's own signal is started again on the new data, with nothing held against either.
+**Fix.** A signal for the command's own process passes over a shell that has no trap for it (`contain.PastShells`). That holds for wrapper scripts and stored services, which a check in `apply` could not have reached. And a program that dies of its reload's own signal is started again on the new data, with nothing held against either.
 
 **Cost.** A few reads of `/proc` for each signal. A shell is known by its program's name.
 

@@ -105,6 +105,7 @@ func TestARealPrometheusMustHaveEvidenceOfEachHost(t *testing.T) {
 		{`errors{host="churning",job="web",route="b"}`, 0, 1},
 		{`faults{host="churning",job="web",route="a"}`, 0, 1},
 		{`figure{instance="joined:80"}`, 0, 2000},
+		{`balancer_errors{host="churning",job="balancer"}`, 0, 1}, {`up{job="balancer"}`, 1, 1},
 		{`up{host="churning",job="web"}`, 1, 1}, {`up{host="quiet",job="web"}`, 1, 1}, {`up{host="down",job="web"}`, 0, 1},
 		{`up{host="elsewhere",job="node"}`, 1, 1}, {`up{host="joined",instance="joined:80",job="web"}`, 1, 1},
 	})
@@ -117,6 +118,8 @@ func TestARealPrometheusMustHaveEvidenceOfEachHost(t *testing.T) {
 		{rate, "churning quiet", rollout.Good, ""},
 		{`sum({__name__=~"errors|faults",host=~"$hosts"})`, "churning", rollout.Good, ""},
 		{rate, "quiet", rollout.Good, ""},
+		{`sum(balancer_errors{host=~"$hosts"})`, "churning quiet", rollout.Good, ""},
+		{`sum(balancer_errors{host=~"$hosts"})`, "churning down", rollout.Missing, "such as down"},
 		{rate, "churning down", rollout.Missing, "does not scrape 1 of those 2, such as down"},
 		{rate, "churning elsewhere", rollout.Missing, "such as elsewhere"},
 		{rate, "unknown", rollout.Missing, "such as unknown"},

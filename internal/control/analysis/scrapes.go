@@ -29,14 +29,14 @@ func (s server) checkScrapes(ctx context.Context, q *rollout.Analysis, query fle
 
 // unscrapedHosts returns the new hosts that have none of the query's series, and no target that is up. A counter of errors may have no
 // series on a sound host, so it returns none unless targets have the label. A target counts only in a job that has some of the series, if
-// there is one such job.
+// there is one such job and its own targets have the label. Those of a balancer that reports on the hosts have not.
 func (s server) unscrapedHosts(ctx context.Context, q *rollout.Analysis, label fleet.HostLabel) ([]string, error) {
 	if target, err := s.firstSeries(ctx, q, fmt.Sprintf(`topk(1, up{%s!=""})`, label.Name), q.New); target == nil {
 		return nil, err
 	}
 	series := "(" + strings.Join(label.Selectors, " or ") + ")"
 	up := fmt.Sprintf("up{%s} == 1", label.Matcher)
-	onlyJob := fmt.Sprintf("(count(group by (job) %s) == 1)", series)
+	onlyJob := fmt.Sprintf(`((count(group by (job) %s) == 1) and on () (up{%s!=""} and on (job) %[1]s))`, series, label.Name)
 	scraped := fmt.Sprintf("group by (%s) (%s or (%s and on (job) %s) or (%s unless on () %s))", label.Name, series, up, series, up, onlyJob)
 	answer, err := s.ask(ctx, q.Prometheus, fillIn(scraped, q, q.New))
 	vector, _ := answer.(model.Vector)

@@ -85,6 +85,7 @@ func (reg Editor) include(by string, change *api.ChangeNodeRequest, hosts *roari
 	ends := func(e *api.Exclusion) bool { return change.All || !authors[by] || cmp.Or(e.By, by) == by }
 	reg.changeHosts(excluded, func(n *api.Node) { setExclusions(n, slices.DeleteFunc(exclusionsOf(n), ends)) })
 	reg.services.Recount(hosts)
+	reg.services.ForgetEndedWaivers()
 
 	if change.Hosts != nil && !excluded.Equals(hosts) {
 		subject += fmt.Sprintf(", of which %d had been excluded", excluded.GetCardinality())
@@ -224,6 +225,7 @@ func (reg Editor) reviewExclusions(review *api.ReviewExclusions) error {
 		setExclusions(n, all)
 	})
 	if back.AndNot(reg.excluded); !back.IsEmpty() {
+		reg.services.ForgetEndedWaivers()
 		reg.RecordRoutine(orders.ByTrain, "included hosts that are back (%d): %s", back.GetCardinality(), strings.Join(reg.HostNames(back), ", "))
 	}
 	return nil

@@ -38,6 +38,8 @@ type Services interface {
 	// such an order has been confirmed.
 	LosingMostTo(hosts *roaring.Bitmap) []string
 	WaiveFloor(hosts *roaring.Bitmap)
+	// ForgetEndedWaivers follows the end of exclusions.
+	ForgetEndedWaivers()
 	// StoppedMostlyBy names the services that would have over half of their hosts drained, or of a stage out of the count, if these were drained.
 	StoppedMostlyBy(hosts *roaring.Bitmap) []string
 	// KeptDrained returns the hosts that have had their turn to drain in some service that does not wait for `keep`.

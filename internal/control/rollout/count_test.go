@@ -337,3 +337,26 @@ func TestAPinDoesNotShareTheConfirmationOfADrain(t *testing.T) {
 	r.Must(countOrder(&api.ChangeNodeRequest{Action: api.ChangeNodeRequest_ACTION_DRAIN, Hosts: named("h1", "h2", "h3", "h4", "h5"), AllowStop: true}))
 	r.wantRefusal(pinOf(false, "h1"), fleet.TakesMostHosts)
 }
+
+func TestAConfirmationEndsWithItsOrder(t *testing.T) {
+	for _, endsByItself := range []bool{false, true} {
+		r := newRig(t, 8, &api.Policy{DeadlineMs: 60_000, IgnoreSilent: ignoring(4).IgnoreSilent})
+		r.ending(r.ship("v1"))
+		r.setDead(endsByItself, func(*host) bool { return true })
+		r.runFor(20 * time.Second)
+		order := exclusionOf("name", "h1", "h2", "h3", "h4", "h5", "h6")
+		order.GetChangeNode().Confirmed = true
+		r.Must(order)
+		if r.runFor(10 * time.Second); !endsByItself {
+			order = exclusionOf("name", "h1", "h2", "h3", "h4", "h5", "h6")
+			order.GetChangeNode().Action = api.ChangeNodeRequest_ACTION_INCLUDE
+			r.Must(order)
+		}
+		r.setDead(false, func(*host) bool { return true })
+		r.runFor(time.Minute)
+		r.Must(exclusionOf("name", "h1", "h2", "h3", "h4"))
+		r.hosts[6].dead, r.hosts[7].dead = true, true
+		r.runFor(time.Minute)
+		r.wantNoSuccess(r.ship("v2"))
+	}
+}

@@ -74,6 +74,10 @@ func (s nodeEffects) Uncount(hosts *roaring.Bitmap) {
 	})
 }
 
+func (s nodeEffects) ForgetEndedWaivers() {
+	s.changeEach(func(svc *Service) bool { return svc.editTrack().ForgetEndedWaivers() })
+}
+
 func (s nodeEffects) Recount(hosts *roaring.Bitmap) {
 	s.changeEach(func(svc *Service) bool { return svc.editTrack().Recount(hosts) })
 }

@@ -22,9 +22,14 @@ func (tr *Track) canariesAside() *roaring.Bitmap {
 	return roaring.Or(tr.outOfCountAsCanaries(), tr.labelledCanaries)
 }
 
+// namedByOrders returns the hosts of all exclusions, drains, pins and tryouts.
+func (tr *Track) namedByOrders() *roaring.Bitmap {
+	return roaring.FastOr(tr.registry.Excluded(), tr.ToDrain(), tr.Drained(), tr.pinnedOrWaiting())
+}
+
 // orderedOut returns the members that exclusions, drains, pins and tryouts keep out of the count, or are about to.
 func (tr *Track) orderedOut() *roaring.Bitmap {
-	hosts := roaring.And(roaring.FastOr(tr.registry.Excluded(), tr.ToDrain(), tr.Drained(), tr.pinnedOrWaiting()), tr.Members())
+	hosts := roaring.And(tr.namedByOrders(), tr.Members())
 	if !hosts.IsEmpty() {
 		hosts.AndNot(tr.canariesAside())
 	}
@@ -79,6 +84,20 @@ func (tr Editor) WaiveFloor(hosts *roaring.Bitmap) bool {
 	if tr.WaivedHosts = fleet.EncodeIfAny(waived); tr.Running() != nil {
 		tr.divideCount(CountableIn(tr.Running()))
 	}
+	return true
+}
+
+// ForgetEndedWaivers ends the waivers of the hosts that no order keeps out any more, and reports whether there were any.
+func (tr Editor) ForgetEndedWaivers() bool {
+	if tr.WaivedHosts == nil {
+		return false
+	}
+	waived := fleet.Hosts(tr.WaivedHosts)
+	left := roaring.And(waived, tr.namedByOrders())
+	if left.Equals(waived) {
+		return false
+	}
+	tr.WaivedHosts = fleet.EncodeIfAny(left)
 	return true
 }
 

@@ -317,7 +317,7 @@ func (r *programRecord) drain(ctx context.Context, save func(*api.Program)) (exi
 	}
 	mainFirst := run.GetSignalMainFirst() && commandRuns(r.Container, run)
 	if !status.Signalled && mainFirst {
-		signalMain(r.Container.PID, run, r.StopSignal)
+		signalMain(r.Container.PID, run, r.StopSignal, contain.PastWrappers)
 	} else if !status.Signalled {
 		contain.Signal(container, r.StopSignal)
 	}

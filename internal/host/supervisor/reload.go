@@ -16,6 +16,7 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 	"github.com/fleetwave/fleetwave/internal/fleet"
 	"github.com/fleetwave/fleetwave/internal/host/health"
+	"github.com/fleetwave/fleetwave/internal/host/supervisor/contain"
 	"github.com/fleetwave/fleetwave/internal/support/tail"
 	"github.com/fleetwave/fleetwave/internal/support/wait"
 )
@@ -222,7 +223,7 @@ func (p *program) tell(ctx context.Context, read *api.Read) (refused bool, err e
 	case api.Read_RELOAD_SIGNAL:
 		if p.process.exited.Err() == nil {
 			p.reloads.signalled.Store(stopSignal(read.Signal), nil)
-			signalMain(p.process.pid, p.run, stopSignal(read.Signal))
+			signalMain(p.process.pid, p.run, stopSignal(read.Signal), contain.PastShells)
 		}
 	case api.Read_RELOAD_REQUEST:
 		status, body, err := p.ask(ctx, http.MethodPost, read.RequestPath)

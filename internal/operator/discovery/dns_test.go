@@ -128,3 +128,13 @@ func TestNamesWithDotsAndInMixedCaseAreAnsweredWithoutALeaderToo(t *testing.T) {
 		}
 	})
 }
+
+func TestAServiceWhoseNameBeginsWithAKeyIsNoSelectorOfAnother(t *testing.T) {
+	source := func(_ context.Context, req *api.ListEndpointsRequest) (*api.ListEndpointsResponse, error) {
+		return leaves(map[string]int{"leaf": 6, "shard.leaf": 2}[req.Service]), nil
+	}
+	s := &Server{lists: &lists{source: source, log: quiet, byService: map[string]list{}}}
+	if reply := s.answer(t.Context(), new(dns.Msg).SetQuestion("shard.leaf.fleetwave.", dns.TypeA)); len(reply.Answer) != 2 {
+		t.Errorf("shard.leaf gives %d hosts", len(reply.Answer))
+	}
+}

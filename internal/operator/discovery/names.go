@@ -71,7 +71,7 @@ func (l *lists) named(ctx context.Context, parts []string) (endpoints []*api.End
 }
 
 func endsWithAKey(terms string, e *api.Endpoint) bool {
-	return anyLabel(e, func(key, _ string) bool { _, found := cutLast(terms, key); return found })
+	return anyLabel(e, func(key, _ string) bool { value, found := cutLast(terms, key); return found && value != "" })
 }
 
 func matches(terms string, e *api.Endpoint) bool {
