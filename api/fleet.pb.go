@@ -802,7 +802,7 @@ func (x Incident_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Incident_Kind.Descriptor instead.
 func (Incident_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{46, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{47, 0}
 }
 
 type Proposal_State int32
@@ -860,7 +860,7 @@ func (x Proposal_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Proposal_State.Descriptor instead.
 func (Proposal_State) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{52, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{53, 0}
 }
 
 type Round_Outcome int32
@@ -915,7 +915,7 @@ func (x Round_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Round_Outcome.Descriptor instead.
 func (Round_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{58, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{59, 0}
 }
 
 type Hold_Reason int32
@@ -976,7 +976,7 @@ func (x Hold_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Hold_Reason.Descriptor instead.
 func (Hold_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{59, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{60, 0}
 }
 
 // Why a commit is not left out, so that the train waits for it.
@@ -1042,7 +1042,7 @@ func (x Hold_Guard) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Hold_Guard.Descriptor instead.
 func (Hold_Guard) EnumDescriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{59, 1}
+	return file_fleet_proto_rawDescGZIP(), []int{60, 1}
 }
 
 // A message under the fleet's signature. The signature covers the message's type too.
@@ -5146,7 +5146,8 @@ type Stops struct {
 	// The sequences of the releases that wait at the gate of a stage in which they have been aborted.
 	Aborted []uint64 `protobuf:"varint,3,rep,packed,name=aborted,proto3" json:"aborted,omitempty"`
 	// After a rollback, an abort or a force push, some commits that have yet to ship may not ship without later ones.
-	Floor         bool `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
+	Floor         bool          `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
+	Rejected      *RejectedFile `protobuf:"bytes,5,opt,name=rejected,proto3" json:"rejected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5209,6 +5210,83 @@ func (x *Stops) GetFloor() bool {
 	return false
 }
 
+func (x *Stops) GetRejected() *RejectedFile {
+	if x != nil {
+		return x.Rejected
+	}
+	return nil
+}
+
+// The run section that was applied last, and has been rejected. It names secrets without their versions.
+type RejectedFile struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Run      *Run                   `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Revision uint32                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The rollout with which it was rejected.
+	Rollout       string `protobuf:"bytes,3,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	Held          bool   `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RejectedFile) Reset() {
+	*x = RejectedFile{}
+	mi := &file_fleet_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RejectedFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RejectedFile) ProtoMessage() {}
+
+func (x *RejectedFile) ProtoReflect() protoreflect.Message {
+	mi := &file_fleet_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RejectedFile.ProtoReflect.Descriptor instead.
+func (*RejectedFile) Descriptor() ([]byte, []int) {
+	return file_fleet_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *RejectedFile) GetRun() *Run {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *RejectedFile) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *RejectedFile) GetRollout() string {
+	if x != nil {
+		return x.Rollout
+	}
+	return ""
+}
+
+func (x *RejectedFile) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
 // Tells a set of hosts which release to run. Policies such as waves produce assignments; hosts and relays only follow them.
 type Assignment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5243,7 +5321,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_fleet_proto_msgTypes[39]
+	mi := &file_fleet_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5255,7 +5333,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[39]
+	mi := &file_fleet_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5268,7 +5346,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{39}
+	return file_fleet_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Assignment) GetHosts() []byte {
@@ -5366,7 +5444,7 @@ type GoodReleases struct {
 
 func (x *GoodReleases) Reset() {
 	*x = GoodReleases{}
-	mi := &file_fleet_proto_msgTypes[40]
+	mi := &file_fleet_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5378,7 +5456,7 @@ func (x *GoodReleases) String() string {
 func (*GoodReleases) ProtoMessage() {}
 
 func (x *GoodReleases) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[40]
+	mi := &file_fleet_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5391,7 +5469,7 @@ func (x *GoodReleases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GoodReleases.ProtoReflect.Descriptor instead.
 func (*GoodReleases) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{40}
+	return file_fleet_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GoodReleases) GetStable() *Release {
@@ -5419,7 +5497,7 @@ type PermitScope struct {
 
 func (x *PermitScope) Reset() {
 	*x = PermitScope{}
-	mi := &file_fleet_proto_msgTypes[41]
+	mi := &file_fleet_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5431,7 +5509,7 @@ func (x *PermitScope) String() string {
 func (*PermitScope) ProtoMessage() {}
 
 func (x *PermitScope) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[41]
+	mi := &file_fleet_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5444,7 +5522,7 @@ func (x *PermitScope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PermitScope.ProtoReflect.Descriptor instead.
 func (*PermitScope) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{41}
+	return file_fleet_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PermitScope) GetGroup() string {
@@ -5530,7 +5608,7 @@ type Rollout struct {
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_fleet_proto_msgTypes[42]
+	mi := &file_fleet_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5542,7 +5620,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[42]
+	mi := &file_fleet_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5555,7 +5633,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{42}
+	return file_fleet_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Rollout) GetId() string {
@@ -5839,7 +5917,7 @@ type HostNotes struct {
 
 func (x *HostNotes) Reset() {
 	*x = HostNotes{}
-	mi := &file_fleet_proto_msgTypes[43]
+	mi := &file_fleet_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5851,7 +5929,7 @@ func (x *HostNotes) String() string {
 func (*HostNotes) ProtoMessage() {}
 
 func (x *HostNotes) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[43]
+	mi := &file_fleet_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5864,7 +5942,7 @@ func (x *HostNotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostNotes.ProtoReflect.Descriptor instead.
 func (*HostNotes) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{43}
+	return file_fleet_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *HostNotes) GetSlow() []byte {
@@ -5931,7 +6009,7 @@ type Wave struct {
 
 func (x *Wave) Reset() {
 	*x = Wave{}
-	mi := &file_fleet_proto_msgTypes[44]
+	mi := &file_fleet_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5943,7 +6021,7 @@ func (x *Wave) String() string {
 func (*Wave) ProtoMessage() {}
 
 func (x *Wave) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[44]
+	mi := &file_fleet_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5956,7 +6034,7 @@ func (x *Wave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wave.ProtoReflect.Descriptor instead.
 func (*Wave) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{44}
+	return file_fleet_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Wave) GetSize() uint32 {
@@ -6045,7 +6123,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_fleet_proto_msgTypes[45]
+	mi := &file_fleet_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6057,7 +6135,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[45]
+	mi := &file_fleet_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6070,7 +6148,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{45}
+	return file_fleet_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Ending) GetOutcome() Outcome {
@@ -6213,7 +6291,7 @@ type Incident struct {
 
 func (x *Incident) Reset() {
 	*x = Incident{}
-	mi := &file_fleet_proto_msgTypes[46]
+	mi := &file_fleet_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6225,7 +6303,7 @@ func (x *Incident) String() string {
 func (*Incident) ProtoMessage() {}
 
 func (x *Incident) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[46]
+	mi := &file_fleet_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6238,7 +6316,7 @@ func (x *Incident) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Incident.ProtoReflect.Descriptor instead.
 func (*Incident) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{46}
+	return file_fleet_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Incident) GetKind() Incident_Kind {
@@ -6318,7 +6396,7 @@ type Notification struct {
 
 func (x *Notification) Reset() {
 	*x = Notification{}
-	mi := &file_fleet_proto_msgTypes[47]
+	mi := &file_fleet_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6330,7 +6408,7 @@ func (x *Notification) String() string {
 func (*Notification) ProtoMessage() {}
 
 func (x *Notification) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[47]
+	mi := &file_fleet_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6343,7 +6421,7 @@ func (x *Notification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notification.ProtoReflect.Descriptor instead.
 func (*Notification) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{47}
+	return file_fleet_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Notification) GetType() string {
@@ -6440,7 +6518,7 @@ type PinStatus struct {
 
 func (x *PinStatus) Reset() {
 	*x = PinStatus{}
-	mi := &file_fleet_proto_msgTypes[48]
+	mi := &file_fleet_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6452,7 +6530,7 @@ func (x *PinStatus) String() string {
 func (*PinStatus) ProtoMessage() {}
 
 func (x *PinStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[48]
+	mi := &file_fleet_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6465,7 +6543,7 @@ func (x *PinStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinStatus.ProtoReflect.Descriptor instead.
 func (*PinStatus) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{48}
+	return file_fleet_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *PinStatus) GetId() string {
@@ -6548,7 +6626,7 @@ type MissingHost struct {
 
 func (x *MissingHost) Reset() {
 	*x = MissingHost{}
-	mi := &file_fleet_proto_msgTypes[49]
+	mi := &file_fleet_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6560,7 +6638,7 @@ func (x *MissingHost) String() string {
 func (*MissingHost) ProtoMessage() {}
 
 func (x *MissingHost) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[49]
+	mi := &file_fleet_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6573,7 +6651,7 @@ func (x *MissingHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingHost.ProtoReflect.Descriptor instead.
 func (*MissingHost) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{49}
+	return file_fleet_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *MissingHost) GetName() string {
@@ -6602,7 +6680,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_fleet_proto_msgTypes[50]
+	mi := &file_fleet_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6614,7 +6692,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[50]
+	mi := &file_fleet_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6627,7 +6705,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{50}
+	return file_fleet_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Withdrawal) GetOrdered() *Stamp {
@@ -6680,7 +6758,7 @@ type Revert struct {
 
 func (x *Revert) Reset() {
 	*x = Revert{}
-	mi := &file_fleet_proto_msgTypes[51]
+	mi := &file_fleet_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6692,7 +6770,7 @@ func (x *Revert) String() string {
 func (*Revert) ProtoMessage() {}
 
 func (x *Revert) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[51]
+	mi := &file_fleet_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6705,7 +6783,7 @@ func (x *Revert) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revert.ProtoReflect.Descriptor instead.
 func (*Revert) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{51}
+	return file_fleet_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Revert) GetDecided() *Stamp {
@@ -6782,7 +6860,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_fleet_proto_msgTypes[52]
+	mi := &file_fleet_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6794,7 +6872,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[52]
+	mi := &file_fleet_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6807,7 +6885,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{52}
+	return file_fleet_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Proposal) GetBranch() string {
@@ -6918,7 +6996,7 @@ type BuildResult struct {
 
 func (x *BuildResult) Reset() {
 	*x = BuildResult{}
-	mi := &file_fleet_proto_msgTypes[53]
+	mi := &file_fleet_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6930,7 +7008,7 @@ func (x *BuildResult) String() string {
 func (*BuildResult) ProtoMessage() {}
 
 func (x *BuildResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[53]
+	mi := &file_fleet_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6943,7 +7021,7 @@ func (x *BuildResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildResult.ProtoReflect.Descriptor instead.
 func (*BuildResult) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{53}
+	return file_fleet_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *BuildResult) GetWithout() []string {
@@ -7188,7 +7266,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_fleet_proto_msgTypes[54]
+	mi := &file_fleet_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7200,7 +7278,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[54]
+	mi := &file_fleet_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7213,7 +7291,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{54}
+	return file_fleet_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Commit) GetId() string {
@@ -7671,7 +7749,7 @@ type Tree struct {
 
 func (x *Tree) Reset() {
 	*x = Tree{}
-	mi := &file_fleet_proto_msgTypes[55]
+	mi := &file_fleet_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7683,7 +7761,7 @@ func (x *Tree) String() string {
 func (*Tree) ProtoMessage() {}
 
 func (x *Tree) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[55]
+	mi := &file_fleet_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7696,7 +7774,7 @@ func (x *Tree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tree.ProtoReflect.Descriptor instead.
 func (*Tree) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{55}
+	return file_fleet_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Tree) GetCommit() string {
@@ -7758,7 +7836,7 @@ type Trial struct {
 
 func (x *Trial) Reset() {
 	*x = Trial{}
-	mi := &file_fleet_proto_msgTypes[56]
+	mi := &file_fleet_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7770,7 +7848,7 @@ func (x *Trial) String() string {
 func (*Trial) ProtoMessage() {}
 
 func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[56]
+	mi := &file_fleet_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7783,7 +7861,7 @@ func (x *Trial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trial.ProtoReflect.Descriptor instead.
 func (*Trial) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{56}
+	return file_fleet_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Trial) GetBegan() *Stamp {
@@ -7966,7 +8044,7 @@ type Hearing struct {
 
 func (x *Hearing) Reset() {
 	*x = Hearing{}
-	mi := &file_fleet_proto_msgTypes[57]
+	mi := &file_fleet_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7978,7 +8056,7 @@ func (x *Hearing) String() string {
 func (*Hearing) ProtoMessage() {}
 
 func (x *Hearing) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[57]
+	mi := &file_fleet_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7991,7 +8069,7 @@ func (x *Hearing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hearing.ProtoReflect.Descriptor instead.
 func (*Hearing) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{57}
+	return file_fleet_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Hearing) GetOpen() []*Round {
@@ -8079,7 +8157,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_fleet_proto_msgTypes[58]
+	mi := &file_fleet_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8091,7 +8169,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[58]
+	mi := &file_fleet_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8104,7 +8182,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{58}
+	return file_fleet_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Round) GetNumber() uint32 {
@@ -8259,7 +8337,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_fleet_proto_msgTypes[59]
+	mi := &file_fleet_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8271,7 +8349,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[59]
+	mi := &file_fleet_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8284,7 +8362,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{59}
+	return file_fleet_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Hold) GetReason() Hold_Reason {
@@ -8321,7 +8399,7 @@ type HoldOrder struct {
 
 func (x *HoldOrder) Reset() {
 	*x = HoldOrder{}
-	mi := &file_fleet_proto_msgTypes[60]
+	mi := &file_fleet_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8333,7 +8411,7 @@ func (x *HoldOrder) String() string {
 func (*HoldOrder) ProtoMessage() {}
 
 func (x *HoldOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[60]
+	mi := &file_fleet_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8346,7 +8424,7 @@ func (x *HoldOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldOrder.ProtoReflect.Descriptor instead.
 func (*HoldOrder) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{60}
+	return file_fleet_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *HoldOrder) GetBy() string {
@@ -8389,7 +8467,7 @@ type LabelChanges struct {
 
 func (x *LabelChanges) Reset() {
 	*x = LabelChanges{}
-	mi := &file_fleet_proto_msgTypes[61]
+	mi := &file_fleet_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8401,7 +8479,7 @@ func (x *LabelChanges) String() string {
 func (*LabelChanges) ProtoMessage() {}
 
 func (x *LabelChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[61]
+	mi := &file_fleet_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8414,7 +8492,7 @@ func (x *LabelChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LabelChanges.ProtoReflect.Descriptor instead.
 func (*LabelChanges) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{61}
+	return file_fleet_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *LabelChanges) GetOnVersion() uint64 {
@@ -8451,7 +8529,7 @@ type Round_Side struct {
 
 func (x *Round_Side) Reset() {
 	*x = Round_Side{}
-	mi := &file_fleet_proto_msgTypes[78]
+	mi := &file_fleet_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8463,7 +8541,7 @@ func (x *Round_Side) String() string {
 func (*Round_Side) ProtoMessage() {}
 
 func (x *Round_Side) ProtoReflect() protoreflect.Message {
-	mi := &file_fleet_proto_msgTypes[78]
+	mi := &file_fleet_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8476,7 +8554,7 @@ func (x *Round_Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round_Side.ProtoReflect.Descriptor instead.
 func (*Round_Side) Descriptor() ([]byte, []int) {
-	return file_fleet_proto_rawDescGZIP(), []int{58, 0}
+	return file_fleet_proto_rawDescGZIP(), []int{59, 0}
 }
 
 func (x *Round_Side) GetTree() *Tree {
@@ -9052,12 +9130,18 @@ const file_fleet_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
 	"\x13StopFirstHostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"g\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x9f\x01\n" +
 	"\x05Stops\x12\x16\n" +
 	"\x06frozen\x18\x01 \x01(\bR\x06frozen\x12\x16\n" +
 	"\x06paused\x18\x02 \x01(\bR\x06paused\x12\x18\n" +
 	"\aaborted\x18\x03 \x03(\x04R\aaborted\x12\x14\n" +
-	"\x05floor\x18\x04 \x01(\bR\x05floor\"\xac\x03\n" +
+	"\x05floor\x18\x04 \x01(\bR\x05floor\x126\n" +
+	"\brejected\x18\x05 \x01(\v2\x1a.fleetwave.v1.RejectedFileR\brejected\"}\n" +
+	"\fRejectedFile\x12#\n" +
+	"\x03run\x18\x01 \x01(\v2\x11.fleetwave.v1.RunR\x03run\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\rR\brevision\x12\x18\n" +
+	"\arollout\x18\x03 \x01(\tR\arollout\x12\x12\n" +
+	"\x04held\x18\x04 \x01(\bR\x04held\"\xac\x03\n" +
 	"\n" +
 	"Assignment\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\fR\x05hosts\x12\x1b\n" +
@@ -9487,7 +9571,7 @@ func file_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 18)
-var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
+var file_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
 var file_fleet_proto_goTypes = []any{
 	(Role)(0),               // 0: fleetwave.v1.Role
 	(Outcome)(0),            // 1: fleetwave.v1.Outcome
@@ -9546,73 +9630,74 @@ var file_fleet_proto_goTypes = []any{
 	(*Stage)(nil),           // 54: fleetwave.v1.Stage
 	(*Goal)(nil),            // 55: fleetwave.v1.Goal
 	(*Stops)(nil),           // 56: fleetwave.v1.Stops
-	(*Assignment)(nil),      // 57: fleetwave.v1.Assignment
-	(*GoodReleases)(nil),    // 58: fleetwave.v1.GoodReleases
-	(*PermitScope)(nil),     // 59: fleetwave.v1.PermitScope
-	(*Rollout)(nil),         // 60: fleetwave.v1.Rollout
-	(*HostNotes)(nil),       // 61: fleetwave.v1.HostNotes
-	(*Wave)(nil),            // 62: fleetwave.v1.Wave
-	(*Ending)(nil),          // 63: fleetwave.v1.Ending
-	(*Incident)(nil),        // 64: fleetwave.v1.Incident
-	(*Notification)(nil),    // 65: fleetwave.v1.Notification
-	(*PinStatus)(nil),       // 66: fleetwave.v1.PinStatus
-	(*MissingHost)(nil),     // 67: fleetwave.v1.MissingHost
-	(*Withdrawal)(nil),      // 68: fleetwave.v1.Withdrawal
-	(*Revert)(nil),          // 69: fleetwave.v1.Revert
-	(*Proposal)(nil),        // 70: fleetwave.v1.Proposal
-	(*BuildResult)(nil),     // 71: fleetwave.v1.BuildResult
-	(*Commit)(nil),          // 72: fleetwave.v1.Commit
-	(*Tree)(nil),            // 73: fleetwave.v1.Tree
-	(*Trial)(nil),           // 74: fleetwave.v1.Trial
-	(*Hearing)(nil),         // 75: fleetwave.v1.Hearing
-	(*Round)(nil),           // 76: fleetwave.v1.Round
-	(*Hold)(nil),            // 77: fleetwave.v1.Hold
-	(*HoldOrder)(nil),       // 78: fleetwave.v1.HoldOrder
-	(*LabelChanges)(nil),    // 79: fleetwave.v1.LabelChanges
-	nil,                     // 80: fleetwave.v1.Node.LabelsEntry
-	nil,                     // 81: fleetwave.v1.Scope.ServicesEntry
-	nil,                     // 82: fleetwave.v1.Run.EnvEntry
-	nil,                     // 83: fleetwave.v1.Run.SecretsEntry
-	nil,                     // 84: fleetwave.v1.Run.ReadsEntry
-	nil,                     // 85: fleetwave.v1.Run.PortsEntry
-	nil,                     // 86: fleetwave.v1.Override.EnvEntry
-	nil,                     // 87: fleetwave.v1.Override.SecretsEntry
-	nil,                     // 88: fleetwave.v1.Health.HeadersEntry
-	nil,                     // 89: fleetwave.v1.Selector.LabelsEntry
-	nil,                     // 90: fleetwave.v1.Policy.MaxUnavailablePerEntry
-	nil,                     // 91: fleetwave.v1.Policy.MinHealthyEntry
-	nil,                     // 92: fleetwave.v1.Comparison.HeadersEntry
-	nil,                     // 93: fleetwave.v1.Comparison.HeaderSecretsEntry
-	nil,                     // 94: fleetwave.v1.Goal.UnchangedSinceEntry
-	nil,                     // 95: fleetwave.v1.Goal.StopFirstHostsEntry
-	(*Round_Side)(nil),      // 96: fleetwave.v1.Round.Side
-	(*HostDrain)(nil),       // 97: fleetwave.v1.HostDrain
-	(*Family)(nil),          // 98: fleetwave.v1.Family
-	(*TryPolicy)(nil),       // 99: fleetwave.v1.TryPolicy
-	(*Advertise)(nil),       // 100: fleetwave.v1.Advertise
-	(*Shipment)(nil),        // 101: fleetwave.v1.Shipment
-	(*SingleRun)(nil),       // 102: fleetwave.v1.SingleRun
-	(*Deferral)(nil),        // 103: fleetwave.v1.Deferral
-	(*AskedTurns)(nil),      // 104: fleetwave.v1.AskedTurns
-	(*Tryout)(nil),          // 105: fleetwave.v1.Tryout
-	(*Awaited)(nil),         // 106: fleetwave.v1.Awaited
-	(*Waiver)(nil),          // 107: fleetwave.v1.Waiver
-	(RunDoubt)(0),           // 108: fleetwave.v1.RunDoubt
-	(*CommitState)(nil),     // 109: fleetwave.v1.CommitState
-	(*Read)(nil),            // 110: fleetwave.v1.Read
+	(*RejectedFile)(nil),    // 57: fleetwave.v1.RejectedFile
+	(*Assignment)(nil),      // 58: fleetwave.v1.Assignment
+	(*GoodReleases)(nil),    // 59: fleetwave.v1.GoodReleases
+	(*PermitScope)(nil),     // 60: fleetwave.v1.PermitScope
+	(*Rollout)(nil),         // 61: fleetwave.v1.Rollout
+	(*HostNotes)(nil),       // 62: fleetwave.v1.HostNotes
+	(*Wave)(nil),            // 63: fleetwave.v1.Wave
+	(*Ending)(nil),          // 64: fleetwave.v1.Ending
+	(*Incident)(nil),        // 65: fleetwave.v1.Incident
+	(*Notification)(nil),    // 66: fleetwave.v1.Notification
+	(*PinStatus)(nil),       // 67: fleetwave.v1.PinStatus
+	(*MissingHost)(nil),     // 68: fleetwave.v1.MissingHost
+	(*Withdrawal)(nil),      // 69: fleetwave.v1.Withdrawal
+	(*Revert)(nil),          // 70: fleetwave.v1.Revert
+	(*Proposal)(nil),        // 71: fleetwave.v1.Proposal
+	(*BuildResult)(nil),     // 72: fleetwave.v1.BuildResult
+	(*Commit)(nil),          // 73: fleetwave.v1.Commit
+	(*Tree)(nil),            // 74: fleetwave.v1.Tree
+	(*Trial)(nil),           // 75: fleetwave.v1.Trial
+	(*Hearing)(nil),         // 76: fleetwave.v1.Hearing
+	(*Round)(nil),           // 77: fleetwave.v1.Round
+	(*Hold)(nil),            // 78: fleetwave.v1.Hold
+	(*HoldOrder)(nil),       // 79: fleetwave.v1.HoldOrder
+	(*LabelChanges)(nil),    // 80: fleetwave.v1.LabelChanges
+	nil,                     // 81: fleetwave.v1.Node.LabelsEntry
+	nil,                     // 82: fleetwave.v1.Scope.ServicesEntry
+	nil,                     // 83: fleetwave.v1.Run.EnvEntry
+	nil,                     // 84: fleetwave.v1.Run.SecretsEntry
+	nil,                     // 85: fleetwave.v1.Run.ReadsEntry
+	nil,                     // 86: fleetwave.v1.Run.PortsEntry
+	nil,                     // 87: fleetwave.v1.Override.EnvEntry
+	nil,                     // 88: fleetwave.v1.Override.SecretsEntry
+	nil,                     // 89: fleetwave.v1.Health.HeadersEntry
+	nil,                     // 90: fleetwave.v1.Selector.LabelsEntry
+	nil,                     // 91: fleetwave.v1.Policy.MaxUnavailablePerEntry
+	nil,                     // 92: fleetwave.v1.Policy.MinHealthyEntry
+	nil,                     // 93: fleetwave.v1.Comparison.HeadersEntry
+	nil,                     // 94: fleetwave.v1.Comparison.HeaderSecretsEntry
+	nil,                     // 95: fleetwave.v1.Goal.UnchangedSinceEntry
+	nil,                     // 96: fleetwave.v1.Goal.StopFirstHostsEntry
+	(*Round_Side)(nil),      // 97: fleetwave.v1.Round.Side
+	(*HostDrain)(nil),       // 98: fleetwave.v1.HostDrain
+	(*Family)(nil),          // 99: fleetwave.v1.Family
+	(*TryPolicy)(nil),       // 100: fleetwave.v1.TryPolicy
+	(*Advertise)(nil),       // 101: fleetwave.v1.Advertise
+	(*Shipment)(nil),        // 102: fleetwave.v1.Shipment
+	(*SingleRun)(nil),       // 103: fleetwave.v1.SingleRun
+	(*Deferral)(nil),        // 104: fleetwave.v1.Deferral
+	(*AskedTurns)(nil),      // 105: fleetwave.v1.AskedTurns
+	(*Tryout)(nil),          // 106: fleetwave.v1.Tryout
+	(*Awaited)(nil),         // 107: fleetwave.v1.Awaited
+	(*Waiver)(nil),          // 108: fleetwave.v1.Waiver
+	(RunDoubt)(0),           // 109: fleetwave.v1.RunDoubt
+	(*CommitState)(nil),     // 110: fleetwave.v1.CommitState
+	(*Read)(nil),            // 111: fleetwave.v1.Read
 }
 var file_fleet_proto_depIdxs = []int32{
 	3,   // 0: fleetwave.v1.Exclusion.ends:type_name -> fleetwave.v1.Node.ExclusionEnds
 	0,   // 1: fleetwave.v1.Node.role:type_name -> fleetwave.v1.Role
-	80,  // 2: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
+	81,  // 2: fleetwave.v1.Node.labels:type_name -> fleetwave.v1.Node.LabelsEntry
 	3,   // 3: fleetwave.v1.Node.exclusion_ends:type_name -> fleetwave.v1.Node.ExclusionEnds
 	20,  // 4: fleetwave.v1.Node.exclusions:type_name -> fleetwave.v1.Exclusion
 	22,  // 5: fleetwave.v1.Node.scope:type_name -> fleetwave.v1.Scope
 	23,  // 6: fleetwave.v1.Node.session:type_name -> fleetwave.v1.Session
-	97,  // 7: fleetwave.v1.Node.drain:type_name -> fleetwave.v1.HostDrain
-	79,  // 8: fleetwave.v1.Node.labels_since_loss:type_name -> fleetwave.v1.LabelChanges
+	98,  // 7: fleetwave.v1.Node.drain:type_name -> fleetwave.v1.HostDrain
+	80,  // 8: fleetwave.v1.Node.labels_since_loss:type_name -> fleetwave.v1.LabelChanges
 	0,   // 9: fleetwave.v1.Scope.everywhere:type_name -> fleetwave.v1.Role
-	81,  // 10: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
+	82,  // 10: fleetwave.v1.Scope.services:type_name -> fleetwave.v1.Scope.ServicesEntry
 	21,  // 11: fleetwave.v1.MemberList.servers:type_name -> fleetwave.v1.Node
 	28,  // 12: fleetwave.v1.MemberList.limits:type_name -> fleetwave.v1.Limits
 	26,  // 13: fleetwave.v1.MemberList.keys:type_name -> fleetwave.v1.Keys
@@ -9625,32 +9710,32 @@ var file_fleet_proto_depIdxs = []int32{
 	35,  // 20: fleetwave.v1.Service.run:type_name -> fleetwave.v1.Run
 	41,  // 21: fleetwave.v1.Service.hosts:type_name -> fleetwave.v1.Selector
 	43,  // 22: fleetwave.v1.Service.policy:type_name -> fleetwave.v1.Policy
-	98,  // 23: fleetwave.v1.Service.family:type_name -> fleetwave.v1.Family
+	99,  // 23: fleetwave.v1.Service.family:type_name -> fleetwave.v1.Family
 	31,  // 24: fleetwave.v1.Service.stages:type_name -> fleetwave.v1.RolloutStage
-	99,  // 25: fleetwave.v1.Service.try:type_name -> fleetwave.v1.TryPolicy
+	100, // 25: fleetwave.v1.Service.try:type_name -> fleetwave.v1.TryPolicy
 	41,  // 26: fleetwave.v1.RolloutStage.hosts:type_name -> fleetwave.v1.Selector
 	32,  // 27: fleetwave.v1.RolloutStage.window:type_name -> fleetwave.v1.Window
 	4,   // 28: fleetwave.v1.Source.on_culprit:type_name -> fleetwave.v1.Source.OnCulprit
 	34,  // 29: fleetwave.v1.Source.forge:type_name -> fleetwave.v1.Forge
 	5,   // 30: fleetwave.v1.Source.submodules:type_name -> fleetwave.v1.Source.External
 	5,   // 31: fleetwave.v1.Source.lfs:type_name -> fleetwave.v1.Source.External
-	82,  // 32: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
-	83,  // 33: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
+	83,  // 32: fleetwave.v1.Run.env:type_name -> fleetwave.v1.Run.EnvEntry
+	84,  // 33: fleetwave.v1.Run.secrets:type_name -> fleetwave.v1.Run.SecretsEntry
 	38,  // 34: fleetwave.v1.Run.overrides:type_name -> fleetwave.v1.Override
 	6,   // 35: fleetwave.v1.Run.front:type_name -> fleetwave.v1.Run.Front
 	40,  // 36: fleetwave.v1.Run.health:type_name -> fleetwave.v1.Health
 	7,   // 37: fleetwave.v1.Run.replace:type_name -> fleetwave.v1.Run.Replace
 	37,  // 38: fleetwave.v1.Run.limits:type_name -> fleetwave.v1.Resources
 	8,   // 39: fleetwave.v1.Run.runtime:type_name -> fleetwave.v1.Run.Runtime
-	84,  // 40: fleetwave.v1.Run.reads:type_name -> fleetwave.v1.Run.ReadsEntry
-	85,  // 41: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
+	85,  // 40: fleetwave.v1.Run.reads:type_name -> fleetwave.v1.Run.ReadsEntry
+	86,  // 41: fleetwave.v1.Run.ports:type_name -> fleetwave.v1.Run.PortsEntry
 	9,   // 42: fleetwave.v1.Run.home:type_name -> fleetwave.v1.Run.Home
-	100, // 43: fleetwave.v1.Run.advertise:type_name -> fleetwave.v1.Advertise
+	101, // 43: fleetwave.v1.Run.advertise:type_name -> fleetwave.v1.Advertise
 	41,  // 44: fleetwave.v1.Override.hosts:type_name -> fleetwave.v1.Selector
-	86,  // 45: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
-	87,  // 46: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
-	88,  // 47: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
-	89,  // 48: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
+	87,  // 45: fleetwave.v1.Override.env:type_name -> fleetwave.v1.Override.EnvEntry
+	88,  // 46: fleetwave.v1.Override.secrets:type_name -> fleetwave.v1.Override.SecretsEntry
+	89,  // 47: fleetwave.v1.Health.headers:type_name -> fleetwave.v1.Health.HeadersEntry
+	90,  // 48: fleetwave.v1.Selector.labels:type_name -> fleetwave.v1.Selector.LabelsEntry
 	51,  // 49: fleetwave.v1.Policy.comparisons:type_name -> fleetwave.v1.Comparison
 	49,  // 50: fleetwave.v1.Policy.traffic:type_name -> fleetwave.v1.TrafficPolicy
 	47,  // 51: fleetwave.v1.Policy.canary:type_name -> fleetwave.v1.Canaries
@@ -9658,8 +9743,8 @@ var file_fleet_proto_depIdxs = []int32{
 	44,  // 53: fleetwave.v1.Policy.max_unavailable_per_rack:type_name -> fleetwave.v1.Amount
 	45,  // 54: fleetwave.v1.Policy.ignore_silent:type_name -> fleetwave.v1.IgnoreSilent
 	46,  // 55: fleetwave.v1.Policy.ignore_slow:type_name -> fleetwave.v1.IgnoreSlow
-	90,  // 56: fleetwave.v1.Policy.max_unavailable_per:type_name -> fleetwave.v1.Policy.MaxUnavailablePerEntry
-	91,  // 57: fleetwave.v1.Policy.min_healthy:type_name -> fleetwave.v1.Policy.MinHealthyEntry
+	91,  // 56: fleetwave.v1.Policy.max_unavailable_per:type_name -> fleetwave.v1.Policy.MaxUnavailablePerEntry
+	92,  // 57: fleetwave.v1.Policy.min_healthy:type_name -> fleetwave.v1.Policy.MinHealthyEntry
 	44,  // 58: fleetwave.v1.IgnoreSilent.max:type_name -> fleetwave.v1.Amount
 	44,  // 59: fleetwave.v1.IgnoreSlow.max:type_name -> fleetwave.v1.Amount
 	41,  // 60: fleetwave.v1.Canaries.hosts:type_name -> fleetwave.v1.Selector
@@ -9668,122 +9753,124 @@ var file_fleet_proto_depIdxs = []int32{
 	19,  // 63: fleetwave.v1.CanaryRun.opened:type_name -> fleetwave.v1.Stamp
 	19,  // 64: fleetwave.v1.CanaryRun.ended:type_name -> fleetwave.v1.Stamp
 	10,  // 65: fleetwave.v1.CanaryRun.result:type_name -> fleetwave.v1.CanaryRun.Result
-	92,  // 66: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
-	93,  // 67: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
+	93,  // 66: fleetwave.v1.Comparison.headers:type_name -> fleetwave.v1.Comparison.HeadersEntry
+	94,  // 67: fleetwave.v1.Comparison.header_secrets:type_name -> fleetwave.v1.Comparison.HeaderSecretsEntry
 	19,  // 68: fleetwave.v1.Build.registered:type_name -> fleetwave.v1.Stamp
 	19,  // 69: fleetwave.v1.Build.ready:type_name -> fleetwave.v1.Stamp
 	19,  // 70: fleetwave.v1.Build.recovered:type_name -> fleetwave.v1.Stamp
 	19,  // 71: fleetwave.v1.Build.lost:type_name -> fleetwave.v1.Stamp
-	73,  // 72: fleetwave.v1.Build.trees:type_name -> fleetwave.v1.Tree
+	74,  // 72: fleetwave.v1.Build.trees:type_name -> fleetwave.v1.Tree
 	11,  // 73: fleetwave.v1.Build.readiness:type_name -> fleetwave.v1.Build.Readiness
 	35,  // 74: fleetwave.v1.Release.run:type_name -> fleetwave.v1.Run
-	101, // 75: fleetwave.v1.Release.shipment:type_name -> fleetwave.v1.Shipment
+	102, // 75: fleetwave.v1.Release.shipment:type_name -> fleetwave.v1.Shipment
 	12,  // 76: fleetwave.v1.Stage.priority:type_name -> fleetwave.v1.Stage.Priority
-	102, // 77: fleetwave.v1.Goal.single_run:type_name -> fleetwave.v1.SingleRun
+	103, // 77: fleetwave.v1.Goal.single_run:type_name -> fleetwave.v1.SingleRun
 	41,  // 78: fleetwave.v1.Goal.hosts:type_name -> fleetwave.v1.Selector
-	57,  // 79: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
+	58,  // 79: fleetwave.v1.Goal.assignments:type_name -> fleetwave.v1.Assignment
 	53,  // 80: fleetwave.v1.Goal.stable:type_name -> fleetwave.v1.Release
 	53,  // 81: fleetwave.v1.Goal.fallback:type_name -> fleetwave.v1.Release
-	94,  // 82: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
+	95,  // 82: fleetwave.v1.Goal.unchanged_since:type_name -> fleetwave.v1.Goal.UnchangedSinceEntry
 	54,  // 83: fleetwave.v1.Goal.stage:type_name -> fleetwave.v1.Stage
 	35,  // 84: fleetwave.v1.Goal.upcoming_secrets:type_name -> fleetwave.v1.Run
 	49,  // 85: fleetwave.v1.Goal.traffic:type_name -> fleetwave.v1.TrafficPolicy
-	95,  // 86: fleetwave.v1.Goal.stop_first_hosts:type_name -> fleetwave.v1.Goal.StopFirstHostsEntry
+	96,  // 86: fleetwave.v1.Goal.stop_first_hosts:type_name -> fleetwave.v1.Goal.StopFirstHostsEntry
 	56,  // 87: fleetwave.v1.Goal.stops:type_name -> fleetwave.v1.Stops
 	43,  // 88: fleetwave.v1.Goal.running_policy:type_name -> fleetwave.v1.Policy
-	103, // 89: fleetwave.v1.Goal.deferral:type_name -> fleetwave.v1.Deferral
-	104, // 90: fleetwave.v1.Goal.asked_turns:type_name -> fleetwave.v1.AskedTurns
-	53,  // 91: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
-	53,  // 92: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
-	54,  // 93: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
-	58,  // 94: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
-	53,  // 95: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
-	53,  // 96: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
-	53,  // 97: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
-	53,  // 98: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
-	43,  // 99: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
-	19,  // 100: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
-	62,  // 101: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
-	63,  // 102: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
-	68,  // 103: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
-	61,  // 104: fleetwave.v1.Rollout.host_notes:type_name -> fleetwave.v1.HostNotes
-	19,  // 105: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
-	19,  // 106: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
-	1,   // 107: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
-	2,   // 108: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
-	19,  // 109: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
-	19,  // 110: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
-	67,  // 111: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
-	13,  // 112: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
-	19,  // 113: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
-	19,  // 114: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
-	60,  // 115: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
-	48,  // 116: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
-	72,  // 117: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
-	72,  // 118: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
-	64,  // 119: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
-	66,  // 120: fleetwave.v1.Notification.pin:type_name -> fleetwave.v1.PinStatus
-	105, // 121: fleetwave.v1.Notification.tryout:type_name -> fleetwave.v1.Tryout
-	19,  // 122: fleetwave.v1.PinStatus.since:type_name -> fleetwave.v1.Stamp
-	19,  // 123: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
-	19,  // 124: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
-	19,  // 125: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
-	19,  // 126: fleetwave.v1.Revert.last_refused:type_name -> fleetwave.v1.Stamp
-	70,  // 127: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
-	14,  // 128: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
-	19,  // 129: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
-	19,  // 130: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
-	19,  // 131: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
-	19,  // 132: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
-	69,  // 133: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
-	71,  // 134: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
-	72,  // 135: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
-	19,  // 136: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
-	48,  // 137: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
-	74,  // 138: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
-	77,  // 139: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
-	78,  // 140: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
-	106, // 141: fleetwave.v1.Commit.awaited:type_name -> fleetwave.v1.Awaited
-	19,  // 142: fleetwave.v1.Commit.let_through:type_name -> fleetwave.v1.Stamp
-	107, // 143: fleetwave.v1.Commit.waiver:type_name -> fleetwave.v1.Waiver
-	108, // 144: fleetwave.v1.Commit.run_doubt:type_name -> fleetwave.v1.RunDoubt
-	71,  // 145: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
-	19,  // 146: fleetwave.v1.Commit.probe_excused:type_name -> fleetwave.v1.Stamp
-	109, // 147: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
-	19,  // 148: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
-	19,  // 149: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
-	19,  // 150: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
-	76,  // 151: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
-	76,  // 152: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
-	76,  // 153: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
-	75,  // 154: fleetwave.v1.Trial.hearing:type_name -> fleetwave.v1.Hearing
-	76,  // 155: fleetwave.v1.Hearing.open:type_name -> fleetwave.v1.Round
-	76,  // 156: fleetwave.v1.Hearing.lost:type_name -> fleetwave.v1.Round
-	19,  // 157: fleetwave.v1.Hearing.last_setback:type_name -> fleetwave.v1.Stamp
-	96,  // 158: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
-	96,  // 159: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
-	19,  // 160: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
-	19,  // 161: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
-	19,  // 162: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
-	15,  // 163: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
-	96,  // 164: fleetwave.v1.Round.repeat:type_name -> fleetwave.v1.Round.Side
-	16,  // 165: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
-	17,  // 166: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
-	19,  // 167: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
-	0,   // 168: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
-	39,  // 169: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	110, // 170: fleetwave.v1.Run.ReadsEntry.value:type_name -> fleetwave.v1.Read
-	36,  // 171: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
-	39,  // 172: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
-	42,  // 173: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
-	44,  // 174: fleetwave.v1.Policy.MaxUnavailablePerEntry.value:type_name -> fleetwave.v1.Amount
-	73,  // 175: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
-	10,  // 176: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
-	177, // [177:177] is the sub-list for method output_type
-	177, // [177:177] is the sub-list for method input_type
-	177, // [177:177] is the sub-list for extension type_name
-	177, // [177:177] is the sub-list for extension extendee
-	0,   // [0:177] is the sub-list for field type_name
+	104, // 89: fleetwave.v1.Goal.deferral:type_name -> fleetwave.v1.Deferral
+	105, // 90: fleetwave.v1.Goal.asked_turns:type_name -> fleetwave.v1.AskedTurns
+	57,  // 91: fleetwave.v1.Stops.rejected:type_name -> fleetwave.v1.RejectedFile
+	35,  // 92: fleetwave.v1.RejectedFile.run:type_name -> fleetwave.v1.Run
+	53,  // 93: fleetwave.v1.Assignment.release:type_name -> fleetwave.v1.Release
+	53,  // 94: fleetwave.v1.Assignment.fallback:type_name -> fleetwave.v1.Release
+	54,  // 95: fleetwave.v1.Assignment.stage:type_name -> fleetwave.v1.Stage
+	59,  // 96: fleetwave.v1.Assignment.good:type_name -> fleetwave.v1.GoodReleases
+	53,  // 97: fleetwave.v1.GoodReleases.stable:type_name -> fleetwave.v1.Release
+	53,  // 98: fleetwave.v1.GoodReleases.fallback:type_name -> fleetwave.v1.Release
+	53,  // 99: fleetwave.v1.Rollout.release:type_name -> fleetwave.v1.Release
+	53,  // 100: fleetwave.v1.Rollout.previous:type_name -> fleetwave.v1.Release
+	43,  // 101: fleetwave.v1.Rollout.policy:type_name -> fleetwave.v1.Policy
+	19,  // 102: fleetwave.v1.Rollout.accepted:type_name -> fleetwave.v1.Stamp
+	63,  // 103: fleetwave.v1.Rollout.waves:type_name -> fleetwave.v1.Wave
+	64,  // 104: fleetwave.v1.Rollout.ending:type_name -> fleetwave.v1.Ending
+	69,  // 105: fleetwave.v1.Rollout.withdrawal:type_name -> fleetwave.v1.Withdrawal
+	62,  // 106: fleetwave.v1.Rollout.host_notes:type_name -> fleetwave.v1.HostNotes
+	19,  // 107: fleetwave.v1.Wave.opened:type_name -> fleetwave.v1.Stamp
+	19,  // 108: fleetwave.v1.Wave.reached:type_name -> fleetwave.v1.Stamp
+	1,   // 109: fleetwave.v1.Ending.outcome:type_name -> fleetwave.v1.Outcome
+	2,   // 110: fleetwave.v1.Ending.cause:type_name -> fleetwave.v1.Cause
+	19,  // 111: fleetwave.v1.Ending.decided:type_name -> fleetwave.v1.Stamp
+	19,  // 112: fleetwave.v1.Ending.ended:type_name -> fleetwave.v1.Stamp
+	68,  // 113: fleetwave.v1.Ending.missing:type_name -> fleetwave.v1.MissingHost
+	13,  // 114: fleetwave.v1.Incident.kind:type_name -> fleetwave.v1.Incident.Kind
+	19,  // 115: fleetwave.v1.Incident.began:type_name -> fleetwave.v1.Stamp
+	19,  // 116: fleetwave.v1.Incident.ended:type_name -> fleetwave.v1.Stamp
+	61,  // 117: fleetwave.v1.Notification.rollout:type_name -> fleetwave.v1.Rollout
+	48,  // 118: fleetwave.v1.Notification.canary:type_name -> fleetwave.v1.CanaryRun
+	73,  // 119: fleetwave.v1.Notification.culprit:type_name -> fleetwave.v1.Commit
+	73,  // 120: fleetwave.v1.Notification.land_again:type_name -> fleetwave.v1.Commit
+	65,  // 121: fleetwave.v1.Notification.incident:type_name -> fleetwave.v1.Incident
+	67,  // 122: fleetwave.v1.Notification.pin:type_name -> fleetwave.v1.PinStatus
+	106, // 123: fleetwave.v1.Notification.tryout:type_name -> fleetwave.v1.Tryout
+	19,  // 124: fleetwave.v1.PinStatus.since:type_name -> fleetwave.v1.Stamp
+	19,  // 125: fleetwave.v1.Withdrawal.ordered:type_name -> fleetwave.v1.Stamp
+	19,  // 126: fleetwave.v1.Withdrawal.committed:type_name -> fleetwave.v1.Stamp
+	19,  // 127: fleetwave.v1.Revert.decided:type_name -> fleetwave.v1.Stamp
+	19,  // 128: fleetwave.v1.Revert.last_refused:type_name -> fleetwave.v1.Stamp
+	71,  // 129: fleetwave.v1.Revert.proposal:type_name -> fleetwave.v1.Proposal
+	14,  // 130: fleetwave.v1.Proposal.state:type_name -> fleetwave.v1.Proposal.State
+	19,  // 131: fleetwave.v1.BuildResult.ended:type_name -> fleetwave.v1.Stamp
+	19,  // 132: fleetwave.v1.Commit.seen:type_name -> fleetwave.v1.Stamp
+	19,  // 133: fleetwave.v1.Commit.built:type_name -> fleetwave.v1.Stamp
+	19,  // 134: fleetwave.v1.Commit.shipped:type_name -> fleetwave.v1.Stamp
+	70,  // 135: fleetwave.v1.Commit.revert:type_name -> fleetwave.v1.Revert
+	72,  // 136: fleetwave.v1.Commit.results:type_name -> fleetwave.v1.BuildResult
+	73,  // 137: fleetwave.v1.Commit.merged_commits:type_name -> fleetwave.v1.Commit
+	19,  // 138: fleetwave.v1.Commit.first_failed:type_name -> fleetwave.v1.Stamp
+	48,  // 139: fleetwave.v1.Commit.canary:type_name -> fleetwave.v1.CanaryRun
+	75,  // 140: fleetwave.v1.Commit.trial:type_name -> fleetwave.v1.Trial
+	78,  // 141: fleetwave.v1.Commit.hold:type_name -> fleetwave.v1.Hold
+	79,  // 142: fleetwave.v1.Commit.hold_order:type_name -> fleetwave.v1.HoldOrder
+	107, // 143: fleetwave.v1.Commit.awaited:type_name -> fleetwave.v1.Awaited
+	19,  // 144: fleetwave.v1.Commit.let_through:type_name -> fleetwave.v1.Stamp
+	108, // 145: fleetwave.v1.Commit.waiver:type_name -> fleetwave.v1.Waiver
+	109, // 146: fleetwave.v1.Commit.run_doubt:type_name -> fleetwave.v1.RunDoubt
+	72,  // 147: fleetwave.v1.Commit.probe:type_name -> fleetwave.v1.BuildResult
+	19,  // 148: fleetwave.v1.Commit.probe_excused:type_name -> fleetwave.v1.Stamp
+	110, // 149: fleetwave.v1.Commit.state:type_name -> fleetwave.v1.CommitState
+	19,  // 150: fleetwave.v1.Trial.began:type_name -> fleetwave.v1.Stamp
+	19,  // 151: fleetwave.v1.Trial.held:type_name -> fleetwave.v1.Stamp
+	19,  // 152: fleetwave.v1.Trial.freed:type_name -> fleetwave.v1.Stamp
+	77,  // 153: fleetwave.v1.Trial.open:type_name -> fleetwave.v1.Round
+	77,  // 154: fleetwave.v1.Trial.last:type_name -> fleetwave.v1.Round
+	77,  // 155: fleetwave.v1.Trial.last_lost:type_name -> fleetwave.v1.Round
+	76,  // 156: fleetwave.v1.Trial.hearing:type_name -> fleetwave.v1.Hearing
+	77,  // 157: fleetwave.v1.Hearing.open:type_name -> fleetwave.v1.Round
+	77,  // 158: fleetwave.v1.Hearing.lost:type_name -> fleetwave.v1.Round
+	19,  // 159: fleetwave.v1.Hearing.last_setback:type_name -> fleetwave.v1.Stamp
+	97,  // 160: fleetwave.v1.Round.suspect:type_name -> fleetwave.v1.Round.Side
+	97,  // 161: fleetwave.v1.Round.control:type_name -> fleetwave.v1.Round.Side
+	19,  // 162: fleetwave.v1.Round.began:type_name -> fleetwave.v1.Stamp
+	19,  // 163: fleetwave.v1.Round.built:type_name -> fleetwave.v1.Stamp
+	19,  // 164: fleetwave.v1.Round.ended:type_name -> fleetwave.v1.Stamp
+	15,  // 165: fleetwave.v1.Round.outcome:type_name -> fleetwave.v1.Round.Outcome
+	97,  // 166: fleetwave.v1.Round.repeat:type_name -> fleetwave.v1.Round.Side
+	16,  // 167: fleetwave.v1.Hold.reason:type_name -> fleetwave.v1.Hold.Reason
+	17,  // 168: fleetwave.v1.Hold.guard:type_name -> fleetwave.v1.Hold.Guard
+	19,  // 169: fleetwave.v1.HoldOrder.at:type_name -> fleetwave.v1.Stamp
+	0,   // 170: fleetwave.v1.Scope.ServicesEntry.value:type_name -> fleetwave.v1.Role
+	39,  // 171: fleetwave.v1.Run.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	111, // 172: fleetwave.v1.Run.ReadsEntry.value:type_name -> fleetwave.v1.Read
+	36,  // 173: fleetwave.v1.Run.PortsEntry.value:type_name -> fleetwave.v1.Port
+	39,  // 174: fleetwave.v1.Override.SecretsEntry.value:type_name -> fleetwave.v1.SecretRef
+	42,  // 175: fleetwave.v1.Selector.LabelsEntry.value:type_name -> fleetwave.v1.Values
+	44,  // 176: fleetwave.v1.Policy.MaxUnavailablePerEntry.value:type_name -> fleetwave.v1.Amount
+	74,  // 177: fleetwave.v1.Round.Side.tree:type_name -> fleetwave.v1.Tree
+	10,  // 178: fleetwave.v1.Round.Side.result:type_name -> fleetwave.v1.CanaryRun.Result
+	179, // [179:179] is the sub-list for method output_type
+	179, // [179:179] is the sub-list for method input_type
+	179, // [179:179] is the sub-list for extension type_name
+	179, // [179:179] is the sub-list for extension extendee
+	0,   // [0:179] is the sub-list for field type_name
 }
 
 func init() { file_fleet_proto_init() }
@@ -9805,7 +9892,7 @@ func file_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleet_proto_rawDesc), len(file_fleet_proto_rawDesc)),
 			NumEnums:      18,
-			NumMessages:   79,
+			NumMessages:   80,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,12 +8,12 @@ import (
 	"github.com/fleetwave/fleetwave/api"
 )
 
-// A freeze, a pause and an abort leave no trace in what hosts run. This file takes them through a restore, in the goal.
+// A freeze, a pause, an abort and rejected settings leave no trace in what hosts run. This file takes them through a restore, in the goal.
 
 // Stops returns those that still hold, or nil.
 func (k Keeper) Stops() *api.Stops {
 	stops := &api.Stops{Frozen: k.FrozenBecause != "" && k.FrozenBecause != frozenByLoss, Paused: k.Running().GetPausedBy() != ""}
-	stops.Floor = k.FloorAwaitsThaw() || k.FloorSeq > k.ShippedSeq
+	stops.Floor, stops.Rejected = k.FloorAwaitsThaw() || k.FloorSeq > k.ShippedSeq, k.RejectedFile()
 	for i, gate := range k.Stages {
 		for _, w := range gate.Waiting {
 			if k.AbortedIn(i, w.Release) != nil {

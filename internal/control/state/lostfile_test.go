@@ -3,6 +3,8 @@ package state_test
 import (
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/fleetwave/fleetwave/api"
 	. "github.com/fleetwave/fleetwave/internal/control/state/statetest"
 	"github.com/fleetwave/fleetwave/internal/fleet"
@@ -108,5 +110,39 @@ func TestKeepDoesNotTakeADismissalForWhatHostsRun(t *testing.T) {
 	rejected(l, keepOf(dismissal, &api.KeepRequest{}), "no relay or host has said")
 	if l.Must(keepOf(dismissal, &api.KeepRequest{Recorded: true})); l.Svc().Stable().GetBuild() != BuildID("v1") {
 		t.Errorf("the stable release is %v", l.Svc().Stable())
+	}
+}
+
+func TestRejectedSettingsStayOutThroughARestoreUntilTheyAreRetried(t *testing.T) {
+	for _, c := range []struct{ inBackup, beforeKeep, retry bool }{
+		{true, true, false}, {false, true, false}, {true, false, false}, {false, false, false}, {true, true, true}, {false, true, true}, {false, false, true},
+	} {
+		l := New(t, 3, nil)
+		shipped(l, "v1")
+		reject := func() {
+			changed(l, mode("bad"))
+			rollBackLatest(l)
+		}
+		applyAgain := func() {
+			spec := proto.CloneOf(l.Svc().Spec)
+			mode("bad")(spec.Run)
+			l.Must(&api.Command{By: "ann", RollOut: true, Retry: c.retry, Kind: &api.Command_ApplyService{ApplyService: spec}})
+		}
+		if c.inBackup {
+			reject()
+			reject = func() {}
+		}
+		last := restoredAfter(l, reject)
+		if c.beforeKeep {
+			applyAgain()
+		}
+		if kept(l, last); !c.beforeKeep {
+			applyAgain()
+		}
+		thawIfFrozen(l)
+		shipped(l, "v2")
+		if isBack := l.Svc().Stable().Run.Env["MODE"] == "bad"; isBack != c.retry {
+			t.Errorf("%+v: hosts get %v", c, l.Svc().Stable().Run)
+		}
 	}
 }

@@ -69,8 +69,9 @@ func (tr Editor) KeepSettings(last *api.Goal, recorded recordSummary) {
 	if newest != tr.Stable() {
 		tr.recordLostChanges(newest, api.SettingsChange_STATE_WAITING)
 	}
+	tr.recordLostRejection(last.GetStops().GetRejected())
 	for _, c := range since {
-		if repeats := hasChange(newest, c) && c.Run != nil && sameFile(tr.latestApplied().GetRun(), c.Run); !repeats {
+		if repeats := c.Run != nil && (hasChange(newest, c) && sameFile(tr.latestApplied().GetRun(), c.Run) || tr.staysOut(c)); !repeats {
 			tr.addChange(c)
 		}
 	}
@@ -153,6 +154,17 @@ func (tr Editor) recordLostChanges(r *api.Release, state api.SettingsChange_Stat
 			tr.Changes = append(tr.Changes, c)
 		}
 	}
+}
+
+// recordLostRejection adds the file that had been rejected last, which may be nil, so that it stays out if it is applied again.
+func (tr Editor) recordLostRejection(file *api.RejectedFile) {
+	if file == nil || tr.staysOut(&api.SettingsChange{Run: file.Run}) {
+		return
+	}
+	tr.SettingsRevision = max(tr.SettingsRevision, file.Revision)
+	tr.addChange(&api.SettingsChange{
+		Run: file.Run, Revision: file.Revision, Author: "unknown", Made: tr.registry.Now(), Held: file.Held, State: api.SettingsChange_STATE_REJECTED, Rollout: file.Rollout,
+	})
 }
 
 // queueSecretsSetAfterLoss makes the changes that setSecret could not, for lack of the service.

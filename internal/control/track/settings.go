@@ -55,9 +55,8 @@ func (tr *Track) carrying(change *api.SettingsChange) bool {
 
 // applySettings takes the run section of a file that is being applied, before that replaces the service's own.
 func (tr Editor) applySettings(cmd *api.Command, run *api.Run) {
-	latest := tr.latestApplied()
-	// To hold it is to ask for another try too, with the next build.
-	if tr.IsRejected(run) && !cmd.Retry && (cmd.RollOut || latest.Held) {
+	latest, change := tr.latestApplied(), &api.SettingsChange{Run: run, Held: !cmd.RollOut, Retried: cmd.Retry}
+	if tr.staysOut(change) {
 		return
 	}
 	if cmd.KeepHold && tr.heldFile() != nil && sameFile(latest.Run, run) {
@@ -67,7 +66,7 @@ func (tr Editor) applySettings(cmd *api.Command, run *api.Run) {
 	mayDiffer := tr.Loss != nil || !proto.Equal(tr.Spec.Run, run) || !sameFile(cmp.Or(latest.GetRun(), tr.Stable().GetRun(), run), run)
 	if tr.SettingsRevision == 0 || mayDiffer || latest.GetState() == api.SettingsChange_STATE_REJECTED {
 		tr.SettingsRevision++
-		tr.enqueue(cmd.By, &api.SettingsChange{Run: run, Held: !cmd.RollOut})
+		tr.enqueue(cmd.By, change)
 	} else if latest != nil {
 		if cmd.RollOut && isHeld(latest) { // It now replaces the file that was to go before it.
 			tr.forgetReplacedBy(latest)
@@ -103,8 +102,22 @@ func (tr *Track) checkKeepsHold(cmd *api.Command, run *api.Run) error {
 // IsRejected reports whether a run section is the one that was applied last, and has been rejected. A job that applies its file again and
 // again must not send that out each time.
 func (tr *Track) IsRejected(run *api.Run) bool {
+	return tr.staysOut(&api.SettingsChange{Run: run})
+}
+
+// staysOut reports whether a file repeats the rejected one without asking for another try. To hold it is to ask for one, with the next build.
+func (tr *Track) staysOut(file *api.SettingsChange) bool {
 	latest := tr.latestApplied()
-	return tr.Loss == nil && latest.GetState() == api.SettingsChange_STATE_REJECTED && sameFile(latest.Run, run)
+	return latest.GetState() == api.SettingsChange_STATE_REJECTED && sameFile(latest.Run, file.Run) && !file.Retried && (!file.Held || latest.Held)
+}
+
+// RejectedFile returns the run section that was applied last if that has been rejected, or else nil.
+func (tr *Track) RejectedFile() *api.RejectedFile {
+	latest := tr.latestApplied()
+	if latest.GetState() != api.SettingsChange_STATE_REJECTED {
+		return nil
+	}
+	return &api.RejectedFile{Run: fleet.WithoutVersions(latest.Run), Revision: latest.Revision, Rollout: latest.Rollout, Held: latest.Held}
 }
 
 // latestApplied returns the newest change of the run section, or nil if that shipped long ago.
