@@ -147,6 +147,9 @@ func (s *service) proposeNext(out *Effects, svc *state.Service) {
 	s.revokedBy = nil
 	for _, p := range proposals {
 		p.Command.Service, p.Command.At = svc.Name(), s.Stamp
+		if r := svc.Running(); r != nil && (p.Command.GetRollback() != nil || p.Command.GetFollowRollback() != nil) {
+			p.Command.NoHostHealthy = s.Reports.Hosts(svc.Name(), api.Fact_KIND_HEALTHY, r.Release.Id).IsEmpty()
+		}
 		revoked, withdrawn := s.takesAway(svc, p.Command, earlier, mayPropose && !s.slot.inFlight)
 		s.permits.withdrawing = append(s.permits.withdrawing, withdrawn...)
 		expired := s.permits.suspend(svc.Goal, revoked)

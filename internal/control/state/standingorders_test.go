@@ -246,6 +246,20 @@ func TestARollbackOfCodeGoesAheadWhileASecretRollsOut(t *testing.T) {
 	}
 }
 
+func TestARollbackOfCodeDoesNotMakeAnUntriedSecretStableInASingleWave(t *testing.T) {
+	l := withPasswords(t)
+	bad := shipped(l, "bad")
+	changeFile(l, func(s *api.Service) { s.Policy.WavesPercent = []float64{100} })
+	l.Must(setSecret("main", "main-2"))
+	settingsOpened(l)
+	order := rollbackBy(&api.RollbackRequest{Rollout: bad})
+	order.NoHostHealthy = true
+	l.Must(order)
+	if wantRunning(l, "v1/main-1"); !isDue(l) {
+		t.Error("the secret does not go out again")
+	}
+}
+
 func TestAVersionThatWasStoredAsHeldOutlastsTheRollbackOfItsBuild(t *testing.T) {
 	l := withPasswords(t)
 	holdSecret(l, "held")

@@ -57,7 +57,7 @@ func (tr Editor) followRollback(cmd *api.Command) error {
 	goesBack := f.before != nil
 	defer tr.editBranch().KeepOpen(tr.HotfixesOnHosts(), due.Reason)
 	if r := tr.Running(); r != nil && tr.PermittedRun() == nil && (goesBack || tr.isBuiltOnWithdrawn(r.Release) && r.Release.Build != r.Previous.GetBuild()) {
-		tr.keepVersionsInFlight()
+		tr.keepVersionsInFlight(cmd)
 		tr.EndRolledBack(cmd.Decided, api.Cause_CAUSE_OVERTAKEN, due.Reason)
 		tr.registry.Record(due.By, "ended rollout %s of %s: %s", r.Id, tr.Name(), due.Reason)
 	}

@@ -284,7 +284,7 @@ func (tr Editor) withdrawFault(w withdrawal, f fault) {
 		defer tr.editBranch().KeepOpen(tr.HotfixesOnHosts(), fmt.Sprintf("rollout %s was undone (%s)", w.bad.Id, w.reason))
 	}
 	if byOperator {
-		tr.keepVersionsInFlight()
+		tr.keepVersionsInFlight(w.order)
 	}
 	releases := slices.DeleteFunc(tr.successes(), func(r *api.Release) bool { return !covers(r) })
 	anySuccess := slices.ContainsFunc(tr.KeptReleases(), covers)

@@ -190,9 +190,9 @@ func (tr *Track) checkEndsNoRotation() error {
 }
 
 // keepVersionsInFlight comes before a rollback of code ends the running rollout. The stable release gets the newer versions of secrets that
-// hosts have from that, since the old ones may have been revoked. But if only an early wave has been told to take them, and has yet to be healthy
-// with them, they could keep every host from starting the earlier code. They then go out again by themselves, in waves.
-func (tr Editor) keepVersionsInFlight() {
+// hosts have from that, since the old ones may have been revoked. But if the first of several waves has yet to be healthy with them, or no
+// host of a single wave is, they could keep every host from starting the earlier code. They then go out again by themselves, and are judged.
+func (tr Editor) keepVersionsInFlight(cmd *api.Command) {
 	r := tr.runningRelease()
 	stage := int(r.GetStageIndex())
 	if len(r.GetWaves()) == 0 || tr.StableIn(stage) == nil {
@@ -205,7 +205,7 @@ func (tr Editor) keepVersionsInFlight() {
 			change.Held, newer = false, append(newer, change) // Version 0.4.0 may have held it for this build.
 		}
 	}
-	untried := len(r.Waves) == 1 && r.Waves[0].Reached == nil && !InLastWave(r)
+	untried := len(r.Waves) == 1 && r.Waves[0].Reached == nil && (!InLastWave(r) || cmd.GetNoHostHealthy())
 	if len(newer) == 0 || untried || tr.shutsOutAny(tr.StableIn(stage).Run, newer) {
 		return
 	}
