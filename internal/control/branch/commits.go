@@ -130,7 +130,11 @@ func (br Editor) observeCommits(seen *api.ObserveCommitsRequest) error {
 
 	var needed []*api.Commit
 	if seen.Rewritten {
+		doubted := br.doubtedForNewPaths()
 		needed = br.dropAfter(seen.Fork, br.HeadOfOtherBranch)
+		if slices.ContainsFunc(doubted, (*api.Commit).GetDropped) {
+			br.doubtIgnoredHead() // The fork takes over, for the ignored commits that are left.
+		}
 	}
 	accepted := br.AcceptedTip
 	br.endWaitForTip()

@@ -58,10 +58,12 @@ type earlierView struct {
 	older []*api.Commit
 	// inGaps has the seqs of the later service's commits that this one has ignored and forgotten. It is nil until it is needed.
 	inGaps map[uint64]bool
+	// inDoubt has the seqs of the ignored commits that wait for a run after new paths.
+	inDoubt map[uint64]bool
 }
 
 func (br *Branch) viewFor(later *Branch) *earlierView {
-	view := &earlierView{Branch: br, live: br.ContentsOf(br.LastFromBranch(br.LiveRelease()))}
+	view := &earlierView{Branch: br, live: br.ContentsOf(br.LastFromBranch(br.LiveRelease())), inDoubt: br.ignoredInDoubt()}
 	if later == nil {
 		return view
 	}
@@ -82,7 +84,10 @@ func (br *Branch) viewFor(later *Branch) *earlierView {
 // lets reports whether one of the earlier service's own commits, which may be nil, is live or ignored there. After a loss none is known
 // to be live, since a rollback may be among the lost decisions.
 func (v *earlierView) lets(own *api.Commit) bool {
-	return own.GetIgnored() || v.Loss == nil && v.live.Has(own)
+	if own.GetIgnored() {
+		return !v.inDoubt[own.Seq]
+	}
+	return v.Loss == nil && v.live.Has(own)
 }
 
 // awaits returns the note that the earlier service gives one of the later one's commits, or nil.

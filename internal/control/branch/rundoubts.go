@@ -53,3 +53,31 @@ func (br Editor) doubtIgnoredHead() {
 		head.Ignored, head.RunDoubt, br.ShippedSeq = false, api.RunDoubt_RUN_DOUBT_NEW_PATHS, min(br.ShippedSeq, head.Seq-1)
 	}
 }
+
+// doubtedForNewPaths returns the commits that doubtIgnoredHead has queued, and that still wait.
+func (br *Branch) doubtedForNewPaths() (doubted []*api.Commit) {
+	if !br.RunsOnce() {
+		return nil
+	}
+	for _, c := range br.Queue() {
+		if c.RunDoubt == api.RunDoubt_RUN_DOUBT_NEW_PATHS && !c.Dropped {
+			doubted = append(doubted, c)
+		}
+	}
+	return doubted
+}
+
+// ignoredInDoubt returns the seqs of the ignored commits that those stand for. Any may have a migration, so later services wait for them.
+func (br *Branch) ignoredInDoubt() map[uint64]bool {
+	seqs := map[uint64]bool{}
+	for _, head := range br.doubtedForNewPaths() {
+		for _, c := range slices.Backward(br.Commits[:br.countUpTo(head.Seq-1)]) {
+			if !c.Ignored && !c.Dropped {
+				break
+			} else if !c.Dropped {
+				seqs[c.Seq] = true
+			}
+		}
+	}
+	return seqs
+}

@@ -43,6 +43,33 @@ func TestNewPathsQueueOneCommitWhichWaitsForAPerson(t *testing.T) {
 	runsUnasked(l, "b")
 }
 
+func TestLaterServicesWaitForTheCommitsThatNewPathsMayCover(t *testing.T) {
+	for _, amended := range []bool{false, true} {
+		l := newMigrations(t)
+		about(l, "web").Must(applyAfter("web", "", migrations))
+		for _, id := range []string{"a", "code", "page"} {
+			l.Merge(id)
+			l.Built(id)
+		}
+		observed(about(l, migrations), &api.Commit{Id: "code", Ignored: true}, &api.Commit{Id: "page", Ignored: true})
+		file := applyOnce(true)
+		file.GetApplyService().Source.Paths = []string{"migrations", "lib"}
+		l.Must(file)
+		asked := "page"
+		if amended {
+			forcePush(l, "code", &api.Commit{Id: "reworded", Ignored: true})
+			asked = "code"
+		}
+		if mayShip(about(l, "web"), "code") {
+			t.Fatalf("the code may ship before the run (amended: %t)", amended)
+		}
+		runsOnlyIfAsked(about(l, migrations), asked, api.RunDoubt_RUN_DOUBT_NEW_PATHS)
+		if !mayShip(about(l, "web"), "code") {
+			t.Errorf("the code still waits after the run (amended: %t)", amended)
+		}
+	}
+}
+
 func TestARewrittenMigrationWaitsForAPerson(t *testing.T) {
 	l := newMigrations(t)
 	observed(l, titled("b", "Double all prices"))
