@@ -46,3 +46,15 @@ Some tests give an undecided build three tries, where the rule says two. They ha
 ## Not checked
 
 The scripts of fixed bugs were compared with their originals, and not played. Nor were the planted bugs. Tests that are new since 13efac9f were read only where they replace an old one.
+
+## Later changes
+
+Another model, which had written none of them, read the changes to old tests after 91c39562.
+
+| Where | Verdict |
+|---|---|
+| `try.txtar`, `hotfix.txtar` | They name the new exit code, which is as strict or stricter. |
+| `mayStopHealthy`, `no-stop-on-a-guess` | They follow the new default for a rollback behind a lock. The checker asks for the leader's word and for a failed start, and two tests count the hosts. |
+| The lab's services | They now forbid that stop, as the old default did. So scenarios and chaos do not play the new default, and only the explorer does. |
+| The builder's tests, and the dashboard's dialogs | Only their author's list was read. "Let go" became "unclear", and the dialogs expect the controllers' preview. |
+| The script NF4 | It applies an earlier file with `--take-back`. Nobody else has read that change. |

@@ -82,6 +82,21 @@ func TestBuildsThatHangGiveWayToTheirFix(t *testing.T) {
 	w.wantLive("sound bad a b c d e fix", 3*time.Minute)
 }
 
+func TestBuildsThatHangGiveWayToTheirFixInAYoungService(t *testing.T) {
+	w := newYoungWorld(t, hangsUntilFixed)
+	w.applyChange(func(s *api.Service) { s.Source.OnCulprit, s.Source.Hold = api.Source_ON_CULPRIT_WAIT, false })
+	w.mergeEvery(5*time.Second, "bad a b c d e fix")
+	w.wantLive("sound bad a b c d e fix", 3*time.Minute)
+}
+
+func TestABuildThatHangsInAYoungServiceIsStoppedLongBeforeItsTimeout(t *testing.T) {
+	w := newYoungWorld(t, hangsUntilFixed)
+	w.merge("bad")
+	if w.runFor(buildTimeout / 3); !w.Entry("bad").WasOverdue() {
+		t.Error("it has not been stopped")
+	}
+}
+
 func TestARoundThatHangsGivesWayToOneWithTheFix(t *testing.T) {
 	w := newSlowWorld(t, hangsUntilFixed)
 	w.needs = map[string]string{"fix": "bad"}
