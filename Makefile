@@ -131,7 +131,7 @@ generate:
 		--connect-go_opt=paths=source_relative,simple \
 		api/*.proto
 
-# Generates docs/REFERENCE.md from the keys' comments, the commands and the metrics, and docs/KNOWN-ISSUES.md from test/knownbugs.
+# Generates docs/REFERENCE.md from the keys' comments, the commands and the metrics, and the README's known issues from test/knownbugs.
 docs:
 	go test -count=1 ./internal -run 'TestTheReferenceIsCurrent|TestTheListOfKnownIssuesIsCurrent' -rewrite
 

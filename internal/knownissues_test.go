@@ -20,9 +20,9 @@ type knownBug struct {
 var bugKinds = []struct{ name, heading, explanation string }{
 	{"lost data", "Lost data", "Decisions or a program's files can be lost, or be out of its reach."},
 	{"wrong answer", "Wrong answers", "Fleetwave does or says something that is not right."},
-	{"security", "Security", "A stolen key or a determined stranger can do more harm than it should. [Security](SECURITY.md) has the whole picture."},
+	{"security", "Security", "A stolen key or a determined stranger can do more harm than it should. [Security](docs/SECURITY.md) has the whole picture."},
 	{"delay", "Delays and refusals", "Nothing is lost, but somebody waits, or is refused."},
-	{"limit", "Limits", "No way is known to remove these. [The promises](GUARANTEES.md) state them."},
+	{"limit", "Limits", "No way is known to remove these. [The promises](docs/GUARANTEES.md) state them."},
 }
 
 var bugPage = regexp.MustCompile(`^# ([A-Z0-9, ]+): (.+)\n\n(?s:.{40,})\nKind: ([a-z ]+)\n\nReproduces: (?:always|usually|outside CI)\n`)
@@ -41,12 +41,14 @@ func knownBugs(t *testing.T) (bugs []knownBug) {
 
 func TestTheListOfKnownIssuesIsCurrent(t *testing.T) {
 	left := knownBugs(t)
-	want := "# Known issues\n\nThese are all the open bugs, worst first. Each links to its description and to a test that is expected to fail. `make docs` generates this page.\n"
+	const heading = "\n## Known issues\n"
+	want, _, _ := strings.Cut(readFile(t, "README.md"), heading)
+	want += heading + "\nThese are all the open bugs, worst first. Each links to its description and to a test that is expected to fail. `make docs` generates this section.\n"
 	for _, kind := range bugKinds {
-		want += fmt.Sprintf("\n## %s\n\n%s\n\n", kind.heading, kind.explanation)
+		want += fmt.Sprintf("\n### %s\n\n%s\n\n", kind.heading, kind.explanation)
 		left = slices.DeleteFunc(left, func(b knownBug) bool {
 			if b.kind == kind.name {
-				want += fmt.Sprintf("- %s ([%s](../%s))\n", b.summary, strings.Join(b.ids, ", "), b.folder)
+				want += fmt.Sprintf("- %s ([%s](%s))\n", b.summary, strings.Join(b.ids, ", "), b.folder)
 			}
 			return b.kind == kind.name
 		})
@@ -55,12 +57,12 @@ func TestTheListOfKnownIssuesIsCurrent(t *testing.T) {
 		t.Errorf("%s has the unknown kind %q", b.folder, b.kind)
 	}
 	if *rewrite {
-		if err := os.WriteFile("../docs/KNOWN-ISSUES.md", []byte(want), 0o644); err != nil {
+		if err := os.WriteFile("../README.md", []byte(want), 0o644); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if readFile(t, "docs/KNOWN-ISSUES.md") != want {
-		t.Error("docs/KNOWN-ISSUES.md is stale: run `make docs`")
+	if readFile(t, "README.md") != want {
+		t.Error("the known issues in README.md are stale: run `make docs`")
 	}
 }
 
