@@ -43,7 +43,8 @@ func TestTheListOfKnownIssuesIsCurrent(t *testing.T) {
 	left := knownBugs(t)
 	const heading = "\n## Known issues\n"
 	want, _, _ := strings.Cut(readFile(t, "README.md"), heading)
-	want += heading + "\nThese are all the open bugs, worst first. Each links to its description and to a test that is expected to fail. `make docs` generates this section.\n"
+	want += heading + "\nThese are the open bugs, worst first. Each links to its description and to a test that is expected to fail. " +
+		"[Some others](journal/open-without-a-test.md) have no test yet. `make docs` generates this section.\n"
 	for _, kind := range bugKinds {
 		want += fmt.Sprintf("\n### %s\n\n%s\n\n", kind.heading, kind.explanation)
 		left = slices.DeleteFunc(left, func(b knownBug) bool {
